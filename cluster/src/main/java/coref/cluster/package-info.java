@@ -1,0 +1,2 @@
+/** Spark, BookKeeper and ZooKeeper; the node. */
+package coref.cluster;

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>coref</groupId>
+    <artifactId>coref</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>coref-corpus</artifactId>
+  <description>The generator and the evaluation.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The generator and the evaluation. */
+package coref.corpus;

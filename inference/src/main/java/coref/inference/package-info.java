@@ -1,0 +1,2 @@
+/** The sampler, its moves, the hierarchy, placement and rounds. */
+package coref.inference;

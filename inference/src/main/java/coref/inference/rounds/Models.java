@@ -1,0 +1,13 @@
+package coref.inference.rounds;
+
+import coref.model.Model;
+import java.io.Serializable;
+
+/** Where models are kept, so that a stage can name one and need not carry it. */
+public interface Models extends Serializable {
+  /** Keeps the model as durably as a snapshot, and returns the address that loads it anywhere. */
+  String save(Model model);
+
+  /** Cheap when repeated. */
+  Model load(String address);
+}

@@ -1,0 +1,23 @@
+package coref.inference.rows;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+
+/**
+ * A mention's entity, and the page that lists it, or {@link Ids#NONE} if the entity itself does.
+ */
+public record Assignment(long entity, long page) {
+  public byte[] toRow() {
+    ByteWriter out = new ByteWriter().fixed64(entity);
+    return (page == Ids.NONE ? out : out.fixed64(page)).toBytes();
+  }
+
+  /** Null for no row. */
+  public static Assignment fromRow(byte[] row) {
+    if (row == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(row);
+    return new Assignment(in.fixed64(), in.hasMore() ? in.fixed64() : Ids.NONE);
+  }
+}

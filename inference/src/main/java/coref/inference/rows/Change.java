@@ -1,0 +1,34 @@
+package coref.inference.rows;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Mention;
+
+/**
+ * What a mention was in the snapshot before this epoch. It may have come back to the same entity.
+ *
+ * @param before its assignment then, or null if it is new
+ * @param replaced its body then, or null if that has not changed or it is new
+ */
+public record Change(Assignment before, Mention replaced) {
+  public static final Change NEW = new Change(null, null);
+
+  public byte[] toRow() {
+    ByteWriter out = new ByteWriter();
+    if (before != null) {
+      out.bytes(before.toRow());
+      if (replaced != null) {
+        replaced.writeTo(out);
+      }
+    }
+    return out.toBytes();
+  }
+
+  public static Change fromRow(byte[] row) {
+    if (row.length == 0) {
+      return NEW;
+    }
+    ByteReader in = new ByteReader(row);
+    return new Change(Assignment.fromRow(in.bytes()), in.hasMore() ? Mention.readFrom(in) : null);
+  }
+}

@@ -1,0 +1,72 @@
+package coref.inference.rows;
+
+import coref.inference.stage.Rows;
+import coref.inference.stage.Sharding;
+import coref.model.ByteReader;
+import coref.model.Hashes;
+import coref.model.Mention;
+
+/**
+ * Reads one shard of a resolved corpus. Handles, entity ids and page ids are keys: ask the shard
+ * that holds the key.
+ *
+ * <p>A mention's handle is the hash of its id, or the next free key if another id has that hash.
+ * Mentions are never deleted, so a handle never changes.
+ */
+public record Lookup(Rows rows, Tables tables) {
+  public Lookup(Rows rows, Resolution resolution) {
+    this(rows, Tables.of(resolution.generation()));
+  }
+
+  /** A key on the shard that holds the mention with this id. */
+  public static long keyOf(String mentionId) {
+    return Sharding.key(Hashes.of(mentionId));
+  }
+
+  /** The handle that the id has, or would get. */
+  public long handleOf(String mentionId) {
+    for (long key = keyOf(mentionId); ; key = Sharding.beside(key, key + 1)) {
+      byte[] row = rows.get(Tables.MENTIONS, key);
+      if (row == null || idOf(row).equals(mentionId)) {
+        return key;
+      }
+    }
+  }
+
+  /** The id in a row of mentions, without decoding the rest. */
+  public static String idOf(byte[] row) {
+    return new ByteReader(row).string();
+  }
+
+  /** A row of {@link Tables#MENTIONS}, {@link Tables#SUPERSEDED} or {@link Tables#CONFLICTS}. */
+  public static Mention mentionOf(byte[] row) {
+    return row == null ? null : Mention.readFrom(new ByteReader(row));
+  }
+
+  /** The mention, or null. */
+  public Mention mention(long handle) {
+    return mentionOf(rows.get(Tables.MENTIONS, handle));
+  }
+
+  /** The mention's assignment, or null. */
+  public Assignment assignment(long handle) {
+    return Assignment.fromRow(rows.get(tables.assignments(), handle));
+  }
+
+  /** The entity's members, or null if it is retired or unknown. */
+  public Members members(long entity) {
+    byte[] row = rows.get(tables.entities(), entity);
+    return row == null ? null : Members.readFrom(new ByteReader(row));
+  }
+
+  /** The id that a retired one leads to, which may be retired in turn, or {@link Ids#NONE}. */
+  public long successor(long entity) {
+    byte[] row = rows.get(Tables.REDIRECTS, entity);
+    return row == null ? Ids.NONE : new ByteReader(row).fixed64();
+  }
+
+  /** The handles on a page. */
+  public long[] page(long page) {
+    return new ByteReader(rows.get(tables.pages(), page)).longs();
+  }
+}

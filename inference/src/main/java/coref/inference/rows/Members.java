@@ -1,0 +1,33 @@
+package coref.inference.rows;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The mentions of an entity: a few listed here, and the rest of a large one on pages that any shard
+ * may hold. An entity's row begins with this, so that it can be read without the model.
+ */
+public record Members(long[] handles, List<Page> pages) {
+  /** A row of {@link Tables#pages}, and how many handles it lists. */
+  public record Page(long id, int size) {}
+
+  public long size() {
+    return handles.length + pages.stream().mapToLong(Page::size).sum();
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.longs(handles).varint(pages.size());
+    pages.forEach(page -> out.fixed64(page.id).varint(page.size));
+  }
+
+  public static Members readFrom(ByteReader in) {
+    long[] handles = in.longs();
+    List<Page> pages = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      pages.add(new Page(in.fixed64(), in.count()));
+    }
+    return new Members(handles, pages);
+  }
+}

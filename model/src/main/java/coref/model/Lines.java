@@ -1,0 +1,101 @@
+package coref.model;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/**
+ * The lines of a stream, as bytes, in bounded memory. Blank lines and a byte order mark are passed
+ * over, and the last line needs no line break.
+ */
+public final class Lines {
+  public static final int MAX_LINE_BYTES = 1 << 20;
+
+  private final InputStream in;
+  private byte[] buffer = new byte[1 << 16];
+  private int start;
+  private int end;
+  private int next;
+  private int filled;
+  private long number;
+
+  public Lines(InputStream in) {
+    this.in = in;
+  }
+
+  /**
+   * Moves to the next line that is not blank, or returns false at the end.
+   *
+   * @throws BadInputException if the line is too long; reading cannot go on after that
+   */
+  public boolean next() throws IOException {
+    while (advance()) {
+      for (int i = start; i < end; i++) {
+        if (buffer[i] != ' ' && buffer[i] != '\t') {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean advance() throws IOException {
+    number++;
+    start = next;
+    int length = 0;
+    while ((start + length < filled || fill()) && buffer[start + length] != '\n') {
+      if (++length > MAX_LINE_BYTES) {
+        throw new BadInputException(
+            "the line is over "
+                + MAX_LINE_BYTES
+                + " bytes; shorten it, or add the missing line breaks");
+      }
+    }
+    if (start == filled) {
+      return false;
+    }
+    end = start + length;
+    next = Math.min(end + 1, filled);
+    if (end > start && buffer[end - 1] == '\r') {
+      end--;
+    }
+    if (number == 1 && end - start >= 3 && startsWithByteOrderMark()) {
+      start += 3;
+    }
+    return true;
+  }
+
+  private boolean startsWithByteOrderMark() {
+    return buffer[start] == (byte) 0xEF
+        && buffer[start + 1] == (byte) 0xBB
+        && buffer[start + 2] == (byte) 0xBF;
+  }
+
+  private boolean fill() throws IOException {
+    System.arraycopy(buffer, start, buffer, 0, filled - start);
+    filled -= start;
+    start = 0;
+    next = 0;
+    if (filled == buffer.length) {
+      buffer = Arrays.copyOf(buffer, filled * 2);
+    }
+    int read = in.read(buffer, filled, buffer.length - filled);
+    filled += Math.max(read, 0);
+    return read > 0;
+  }
+
+  /** The number of the current line, from 1, blank lines included. */
+  public long number() {
+    return number;
+  }
+
+  /** A copy of the current line, without its line break. */
+  public byte[] bytes() {
+    return Arrays.copyOfRange(buffer, start, end);
+  }
+
+  /** The current line as a mention. */
+  public Mention mention() {
+    return MentionJson.parse(buffer, start, end - start);
+  }
+}

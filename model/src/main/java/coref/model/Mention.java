@@ -1,0 +1,92 @@
+package coref.model;
+
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One place where a record names a person or a company. Two mentions are equal exactly if they have
+ * the same body, however their JSON was laid out.
+ *
+ * @param doc the filing that holds the mention, or null
+ * @param attrs sorted by key
+ * @param context the text around the mention, or null
+ * @param extra top-level fields that the contract does not know, as JSON text by name. They are
+ *     kept and given back, and are no evidence
+ */
+public record Mention(
+    String id,
+    String doc,
+    Type type,
+    String name,
+    Map<String, String> attrs,
+    String context,
+    long revision,
+    Map<String, String> extra) {
+
+  /** Mentions of different types never share an entity. */
+  public enum Type {
+    PERSON,
+    COMPANY;
+
+    /** The word used in files and in the API. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Mention {
+    attrs = sorted(attrs);
+    extra = sorted(extra);
+  }
+
+  /** A first revision with no unknown fields. */
+  public Mention(
+      String id, String doc, Type type, String name, Map<String, String> attrs, String context) {
+    this(id, doc, type, name, attrs, context, 0, Map.of());
+  }
+
+  private static Map<String, String> sorted(Map<String, String> map) {
+    return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(map));
+  }
+
+  /** Writes the binary form, which is the same for equal mentions. The id comes first. */
+  public void writeTo(ByteWriter out) {
+    out.string(id).varint(type.ordinal() | (doc == null ? 0 : 2) | (context == null ? 0 : 4));
+    out.signed(revision).string(name);
+    if (doc != null) {
+      out.string(doc);
+    }
+    write(attrs, out);
+    if (context != null) {
+      out.string(context);
+    }
+    write(extra, out);
+  }
+
+  public static Mention readFrom(ByteReader in) {
+    String id = in.string();
+    int flags = in.count();
+    long revision = in.signed();
+    String name = in.string();
+    String doc = (flags & 2) == 0 ? null : in.string();
+    Map<String, String> attrs = readMap(in);
+    String context = (flags & 4) == 0 ? null : in.string();
+    Type type = (flags & 1) == 0 ? Type.PERSON : Type.COMPANY;
+    return new Mention(id, doc, type, name, attrs, context, revision, readMap(in));
+  }
+
+  private static void write(Map<String, String> map, ByteWriter out) {
+    out.varint(map.size());
+    map.forEach((key, value) -> out.string(key).string(value));
+  }
+
+  private static Map<String, String> readMap(ByteReader in) {
+    Map<String, String> map = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      map.put(in.string(), in.string());
+    }
+    return map;
+  }
+}

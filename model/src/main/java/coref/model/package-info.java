@@ -1,0 +1,2 @@
+/** Mentions, features, factors and fitting. */
+package coref.model;

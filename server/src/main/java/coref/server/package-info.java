@@ -1,0 +1,2 @@
+/** The HTTP API and the analysts' pages. */
+package coref.server;

@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>coref</groupId>
+    <artifactId>coref</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>coref-store</artifactId>
+  <description>The log, segments, epochs and snapshots, on local files.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-inference</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,36 @@
+package coref.store;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** Which snapshot is the newest, and which older ones are retained. */
+public interface EpochPointer {
+  /** A snapshot at least as new as any that was published before this call began. */
+  Manifest latest() throws IOException;
+
+  /** A published snapshot, unless it is no longer retained. */
+  Optional<Manifest> at(long epoch) throws IOException;
+
+  /** The oldest epoch that is retained. */
+  long oldest() throws IOException;
+
+  /**
+   * Publishes the snapshot, if the newest is still the one before it and the caller still leads.
+   *
+   * @throws DeposedException if it was certainly not published
+   * @throws IOException if the outcome is unknown: nothing may be cleaned up
+   */
+  void publish(Manifest next) throws IOException, DeposedException;
+
+  /** Stops retaining the epochs before this one. Their blobs may be deleted afterwards. */
+  void retireBefore(long epoch) throws IOException, DeposedException;
+
+  /** Another distributor has taken over. */
+  final class DeposedException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    public DeposedException(String message) {
+      super(message);
+    }
+  }
+}

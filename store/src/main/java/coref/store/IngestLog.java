@@ -1,0 +1,31 @@
+package coref.store;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Where acknowledged mentions wait for an epoch. An entry is a {@link Batch}. */
+public interface IngestLog {
+  /** A gateway's end of the log. Thread-safe. */
+  interface Appender extends AutoCloseable {
+    /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
+    CompletableFuture<Void> append(Batch batch);
+
+    /** How many of the mentions appended here the cut does not hold. */
+    long backlog(Cut published);
+
+    @Override
+    void close();
+  }
+
+  Appender appender() throws IOException;
+
+  /** A cut that holds the previous one, and every append that completed before this call began. */
+  Cut cut(Cut previous) throws IOException;
+
+  /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
+  void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
+
+  /** May drop entries of this cut, whose mentions are in a published snapshot. */
+  void trim(Cut published) throws IOException;
+}

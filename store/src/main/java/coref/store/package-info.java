@@ -1,0 +1,2 @@
+/** The log, segments, epochs and snapshots, on local files. */
+package coref.store;
