@@ -1,0 +1,72 @@
+package coref.cli;
+
+import coref.corpus.evaluation.FileEvaluation;
+import coref.corpus.evaluation.Scores;
+import coref.corpus.evaluation.Scores.Measure;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "evaluate", description = "Pairwise and B-cubed precision, recall and F1.")
+final class EvaluateCommand implements Runnable {
+  @Spec CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "TRUTH.tsv", description = "Each mention's true entity.")
+  Path truth;
+
+  @Parameters(index = "1", paramLabel = "PREDICTED.tsv", description = "The assignment to score.")
+  Path predicted;
+
+  @Option(
+      names = "--subset",
+      description = "Scores only the predicted mentions, such as a base without its days.")
+  boolean subset;
+
+  @Option(names = "--json", description = "Prints one JSON object instead of a table.")
+  boolean json;
+
+  @Override
+  public void run() {
+    Scores scores = FileEvaluation.score(truth, predicted, subset);
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(json ? json(scores) : table(scores));
+    out.flush();
+  }
+
+  private static String table(Scores scores) {
+    String row = "%9.4f %9.4f %9.4f";
+    return format(
+        scores,
+        "%d mentions, %d true entities, %d predicted%n"
+            + "          precision    recall        F1%npairwise  %s%nB-cubed   %s",
+        row);
+  }
+
+  private static String json(Scores scores) {
+    return format(
+        scores,
+        "{\"mentions\":%d,\"true_entities\":%d,\"predicted_entities\":%d,"
+            + "\"pairwise\":%s,\"b_cubed\":%s}",
+        "{\"precision\":%.6f,\"recall\":%.6f,\"f1\":%.6f}");
+  }
+
+  private static String format(Scores scores, String whole, String measure) {
+    return String.format(
+        Locale.ROOT,
+        whole,
+        scores.mentions(),
+        scores.trueEntities(),
+        scores.predictedEntities(),
+        format(scores.pairwise(), measure),
+        format(scores.bCubed(), measure));
+  }
+
+  private static String format(Measure measure, String layout) {
+    return String.format(Locale.ROOT, layout, measure.precision(), measure.recall(), measure.f1());
+  }
+}

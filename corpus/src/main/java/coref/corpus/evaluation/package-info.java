@@ -1,0 +1,2 @@
+/** How close an assignment is to the truth. */
+package coref.corpus.evaluation;
