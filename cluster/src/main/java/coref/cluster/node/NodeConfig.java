@@ -1,0 +1,89 @@
+package coref.cluster.node;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All that a node and its children are told. The supervisor saves it in the node's folder, and
+ * gives each child that folder as its first argument.
+ *
+ * @param id the node's name, unique in the cluster
+ * @param seeds the nodes that found the cluster, the same on every node. Later they are only a way
+ *     to find it
+ * @param shards how many shards the cluster has, if it is new
+ * @param memoryMb for all of the node's processes together
+ * @param lostAfterSeconds how long a node may be away before it is replaced
+ * @param settings for the roles above this module, such as TLS and retention
+ */
+public record NodeConfig(
+    String id,
+    String dir,
+    Address address,
+    List<Address> seeds,
+    String secretFile,
+    int shards,
+    int cores,
+    int memoryMb,
+    int lostAfterSeconds,
+    Map<String, String> settings)
+    implements Serializable {
+
+  /** Each mention is kept on this many nodes, so no cluster is smaller. */
+  public static final int COPIES = 3;
+
+  private static final String FILE = "node.json";
+
+  public NodeConfig {
+    if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+      throw new BadInputException(
+          "The node's id is \"%s\"; use letters, digits, dots, dashes and underscores."
+              .formatted(id));
+    }
+    if (new HashSet<>(seeds).size() != seeds.size() || seeds.size() < COPIES) {
+      throw new BadInputException(
+          "The seeds are %s; name at least %d different nodes, since each mention is kept on %d. For one process, use `coref serve`."
+              .formatted(seeds, COPIES, COPIES));
+    }
+    seeds = List.copyOf(seeds);
+    settings = Map.copyOf(settings);
+  }
+
+  public static NodeConfig load(Path dir) throws IOException {
+    return new ObjectMapper().readValue(dir.resolve(FILE).toFile(), NodeConfig.class);
+  }
+
+  void save() throws IOException {
+    DurableFiles.replace(
+        path(FILE), new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+  }
+
+  /** A file or folder inside the node's folder. */
+  public Path path(String name) {
+    return Path.of(dir, name);
+  }
+
+  /** The local copies of segments, which the executor and the shard server share. */
+  public Path segments() {
+    return path("segments");
+  }
+
+  public Secret secret() throws IOException {
+    return Secret.read(Path.of(secretFile));
+  }
+
+  public Duration lostAfter() {
+    return Duration.ofSeconds(lostAfterSeconds);
+  }
+
+  public Optional<String> setting(String name) {
+    return Optional.ofNullable(settings.get(name));
+  }
+}

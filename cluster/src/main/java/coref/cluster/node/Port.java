@@ -1,0 +1,20 @@
+package coref.cluster.node;
+
+/** The ports of a node. Each lies at its place in this list, counted from the node's base port. */
+public enum Port {
+  HTTP,
+  SHARD_SERVER,
+  VOTER_CLIENT,
+  VOTER_QUORUM,
+  VOTER_ELECTION,
+  BOOKIE,
+  SPARK_MASTER,
+  SPARK_WORKER,
+  SPARK_DRIVER,
+  DRIVER_BLOCKS,
+  EXECUTOR_BLOCKS,
+  SUPERVISOR;
+
+  /** How many consecutive ports a node reserves. */
+  public static final int BLOCK = 16;
+}

@@ -1,0 +1,2 @@
+/** The node: its settings, and the supervisor that keeps its child processes running. */
+package coref.cluster.node;

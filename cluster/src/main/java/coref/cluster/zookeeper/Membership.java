@@ -1,0 +1,110 @@
+package coref.cluster.zookeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.node.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A cached view of the {@link Members}: four watches, however large the cluster is. */
+public final class Membership implements AutoCloseable {
+  static final String MEMBERS = "/coref/members";
+  static final String LIVE = "/coref/live";
+  static final String DRAINING = "/coref/draining";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  /** Changes come in bursts, and every process hears of each. */
+  private static final long GATHER_MILLIS = 200;
+
+  private final CuratorFramework curator;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("members"));
+  private final List<Consumer<Members>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final Watcher watcher = event -> refreshSoon();
+  private volatile Members members = Members.NONE;
+
+  /** Reads the members before it returns, if ZooKeeper can be reached. */
+  public Membership(CuratorFramework curator) {
+    this.curator = curator;
+    curator.getConnectionStateListenable().addListener((client, state) -> refreshSoon());
+    refresh();
+  }
+
+  /** Costs nothing. Empty until ZooKeeper has been reached. */
+  public Members get() {
+    return members;
+  }
+
+  /** Calls the listener after each change, on the one thread that refreshes the view. */
+  public void onChange(Consumer<Members> listener) {
+    listeners.add(listener);
+  }
+
+  private void refreshSoon() {
+    if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
+      var unused = thread.schedule(this::refresh, GATHER_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private synchronized void refresh() {
+    scheduled.set(false);
+    try {
+      Members now = read();
+      if (!now.equals(members)) {
+        members = now;
+        listeners.forEach(listener -> listener.accept(now));
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not read the members", e);
+      refreshSoon();
+    }
+  }
+
+  private Members read() throws IOException {
+    Set<String> live = Set.copyOf(watch(LIVE));
+    Set<String> draining = Set.copyOf(watch(DRAINING));
+    Map<String, Member> all = new TreeMap<>();
+    for (String znode : watch(MEMBERS)) {
+      String id = Member.idOf(znode);
+      all.put(
+          id, new Member(id, Member.addressOf(znode), live.contains(znode), draining.contains(id)));
+    }
+    byte[] config = ZooKeepers.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());
+    List<Address> voters = Ensemble.parse(new String(config, UTF_8)).voters();
+    return new Members(List.copyOf(all.values()), voters);
+  }
+
+  private List<String> watch(String folder) throws IOException {
+    return ZooKeepers.call(
+        () -> {
+          try {
+            return curator.getChildren().usingWatcher(watcher).forPath(folder);
+          } catch (KeeperException.NoNodeException e) {
+            ZooKeepers.ensure(curator, folder);
+            return curator.getChildren().usingWatcher(watcher).forPath(folder);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
