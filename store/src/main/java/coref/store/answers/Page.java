@@ -1,0 +1,10 @@
+package coref.store.answers;
+
+import java.util.List;
+
+/**
+ * Part of a listing.
+ *
+ * @param next where it goes on, or null at its end
+ */
+public record Page<T>(List<T> items, Cursor next) {}

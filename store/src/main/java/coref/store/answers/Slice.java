@@ -1,0 +1,23 @@
+package coref.store.answers;
+
+import coref.inference.stage.Sharding;
+import coref.model.BadInputException;
+
+/** The mentions whose handles lie from {@code first} to {@code last}, both included. */
+public record Slice(long first, long last) {
+  /**
+   * One of {@code parts} slices of about equal size, counted from 0.
+   *
+   * @throws BadInputException if there is no such part
+   */
+  public static Slice of(int part, int parts) {
+    if (parts < 1 || parts > Sharding.BUCKETS) {
+      throw new BadInputException("\"parts\" is " + parts + "; expected 1 to " + Sharding.BUCKETS);
+    }
+    if (part < 0 || part >= parts) {
+      throw new BadInputException("\"part\" is " + part + "; expected 0 to " + (parts - 1));
+    }
+    Sharding even = new Sharding(parts);
+    return new Slice(even.firstKey(part), even.lastKey(part));
+  }
+}

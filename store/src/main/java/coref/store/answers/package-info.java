@@ -1,0 +1,6 @@
+/**
+ * Answers from a snapshot. {@link coref.store.answers.Directory} keeps what queries need at the end
+ * of each epoch, {@link coref.store.answers.SnapshotReader} asks the shards on a gateway's behalf,
+ * and {@link coref.store.answers.ShardAnswers} replies for one shard. None of it needs the model.
+ */
+package coref.store.answers;
