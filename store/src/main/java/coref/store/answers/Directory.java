@@ -3,10 +3,19 @@ package coref.store.answers;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Workers;
 
-/** Keeps the entities' profiles and the name index in step with the assignment. */
+/**
+ * Keeps the three tables that queries need in step with the assignment: each entity's {@link
+ * Profile}, each name's {@link Namesakes}, and the {@link Lexicon} of names. All three only count,
+ * so a change is applied without reading anything else of its entity or its name.
+ */
 public final class Directory {
   private Directory() {}
 
   /** Takes up the epoch's changes. Call it after the search, with the resolution that it gave. */
-  public static void update(Workers workers, Resolution resolution) {}
+  public static void update(Workers workers, Resolution resolution) {
+    if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
+      workers.run(new Describe());
+      workers.run(new Index());
+    }
+  }
 }

@@ -1,6 +1,9 @@
 package coref.store.answers;
 
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 import coref.model.Mention;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -10,4 +13,20 @@ import java.util.Map;
  * @param attrs a few attributes of its mentions, which tell namesakes apart
  */
 public record Entity(
-    String id, Mention.Type type, String name, long size, Map<String, String> attrs) {}
+    String id, Mention.Type type, String name, long size, Map<String, String> attrs) {
+
+  void writeTo(ByteWriter out) {
+    out.string(id).varint(type.ordinal()).string(name).varint(size).varint(attrs.size());
+    attrs.forEach((key, value) -> out.string(key).string(value));
+  }
+
+  static Entity readFrom(ByteReader in) {
+    String id = in.string();
+    Mention.Type type = Mention.Type.values()[in.count()];
+    Entity entity = new Entity(id, type, in.string(), in.varint(), new LinkedHashMap<>());
+    for (int left = in.count(); left > 0; left--) {
+      entity.attrs.put(in.string(), in.string());
+    }
+    return entity;
+  }
+}

@@ -1,5 +1,6 @@
 package coref.store.answers;
 
+import coref.model.BadInputException;
 import coref.model.Mention;
 import java.util.Map;
 
@@ -11,4 +12,24 @@ import java.util.Map;
  */
 public record Query(String name, Mention.Type type, Map<String, String> attrs, int limit) {
   public static final int MAX_LIMIT = 100;
+
+  private static final int MAX_VALUES = 32;
+
+  /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
+  public Query {
+    if (name == null || name.isBlank()) {
+      throw new BadInputException("\"name\" is missing; give the name to search for");
+    }
+    SnapshotReader.checkLimit(limit, MAX_LIMIT);
+    attrs.forEach(
+        (key, value) -> {
+          if (value.replace(';', ' ').isBlank()) {
+            throw new BadInputException("an \"attr.\" is empty; give it a value, or leave it out");
+          }
+        });
+    if (!attrs.isEmpty() && Terms.of(attrs).length > MAX_VALUES) {
+      throw new BadInputException(
+          "too many attributes; narrow by at most " + MAX_VALUES + " values");
+    }
+  }
 }

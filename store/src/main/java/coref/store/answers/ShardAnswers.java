@@ -1,14 +1,24 @@
 package coref.store.answers;
 
+import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Rows;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 
 /** A shard's side of {@link SnapshotReader}. Each request costs a bounded number of reads. */
 public final class ShardAnswers {
+  private static final Question.Kind[] KINDS = Question.Kind.values();
+
   private ShardAnswers() {}
 
   /** The reply, from the rows and the resolution of the epoch that the request was sent for. */
   public static byte[] answer(Rows rows, Resolution resolution, byte[] request) {
-    throw new UnsupportedOperationException();
+    Lookup shard = new Lookup(rows, resolution);
+    ByteWriter reply = new ByteWriter();
+    for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
+      KINDS[in.count()].reader.apply(in).answer(shard, reply);
+    }
+    return reply.toBytes();
   }
 }

@@ -1,16 +1,23 @@
 package coref.store.answers;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.inference.rows.Ids;
+import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import coref.store.Manifest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Reads one snapshot across its shards. It never blocks and holds no state, so make one for each
- * request. Bad arguments are thrown at once, as {@link BadInputException}; a future fails only if a
- * shard could not be asked.
+ * request. Bad arguments are a {@link BadInputException}, thrown at once or, for the cursor of
+ * another entity, in the future. Otherwise a future fails only if a shard could not be asked.
  */
 public final class SnapshotReader {
   /** The most items on a page. */
@@ -32,10 +39,16 @@ public final class SnapshotReader {
   @SuppressWarnings("ArrayRecordComponent")
   public record Chunk(byte[] lines, Slice rest) {}
 
-  public SnapshotReader(Manifest manifest, Shards shards) {}
+  private final Asker asker;
+  private final Resolution resolution;
+
+  public SnapshotReader(Manifest manifest, Shards shards) {
+    this.asker = new Asker(manifest.epoch(), manifest.sharding(), shards);
+    this.resolution = manifest.resolution();
+  }
 
   public CompletableFuture<Optional<Resolved>> mention(String id) {
-    throw new UnsupportedOperationException();
+    return asker.ask(new MentionById(id));
   }
 
   /**
@@ -44,25 +57,103 @@ public final class SnapshotReader {
    * @param cursor null for the first page. Otherwise this has to be the reader of its epoch
    */
   public CompletableFuture<Optional<Listing>> entity(String id, int limit, Cursor cursor) {
-    throw new UnsupportedOperationException();
+    checkLimit(limit, MAX_LIMIT);
+    check(cursor, cursor == null || cursor.position() < resolution.mentions());
+    return entity(Ids.parse(id), limit, cursor);
+  }
+
+  private CompletableFuture<Optional<Listing>> entity(long id, int limit, Cursor cursor) {
+    if (id == Ids.NONE) {
+      return completedFuture(Optional.empty());
+    }
+    long from = cursor == null ? 0 : cursor.position();
+    return asker
+        .ask(new MembersOf(id, from, limit))
+        .thenCompose(
+            found -> {
+              if (found.entity() == null) {
+                return entity(found.successor(), limit, cursor);
+              }
+              long size = found.entity().size();
+              check(cursor, cursor == null || (cursor.listing() == id && from < size));
+              Cursor next =
+                  from + limit < size ? new Cursor(asker.epoch(), id, from + limit) : null;
+              return mentionsOf(found)
+                  .thenApply(
+                      mentions ->
+                          Optional.of(new Listing(found.entity(), new Page<>(mentions, next))));
+            });
+  }
+
+  private CompletableFuture<List<Mention>> mentionsOf(MembersOf.Answer members) {
+    return asker
+        .askAll(members.pages())
+        .thenCompose(
+            pages ->
+                asker.askAll(
+                    Stream.concat(Stream.of(members.handles()), pages.stream())
+                        .flatMapToLong(LongStream::of)
+                        .mapToObj(MentionAt::new)
+                        .toList()));
   }
 
   /** The best entities first. */
   public CompletableFuture<List<Hit>> search(Query query) {
-    throw new UnsupportedOperationException();
+    return new Search(asker, query).run();
   }
 
+  /** A page of the conflicts. The last page may be empty. */
   public CompletableFuture<Page<Conflict>> conflicts(int limit, Cursor cursor) {
-    throw new UnsupportedOperationException();
+    checkLimit(limit, MAX_LIMIT);
+    check(cursor, cursor == null || cursor.listing() == Ids.NONE);
+    return conflicts(cursor == null ? 0 : cursor.position(), limit, new ArrayList<>());
+  }
+
+  private CompletableFuture<Page<Conflict>> conflicts(long from, int limit, List<Conflict> found) {
+    if (found.size() == resolution.conflicts()) {
+      return completedFuture(new Page<>(found, null));
+    }
+    if (found.size() == limit) {
+      return completedFuture(new Page<>(found, new Cursor(asker.epoch(), Ids.NONE, from)));
+    }
+    return asker
+        .ask(new ConflictsFrom(from, limit - found.size()))
+        .thenCompose(
+            answer -> {
+              found.addAll(answer.conflicts());
+              if (answer.next() != Ids.NONE) {
+                return conflicts(answer.next(), limit, found);
+              }
+              long end = shardEnd(from);
+              return end == Long.MAX_VALUE
+                  ? completedFuture(new Page<>(found, null))
+                  : conflicts(end + 1, limit, found);
+            });
   }
 
   /** The start of the slice's assignment, as TSV. */
   public CompletableFuture<Chunk> assignments(Slice slice) {
-    throw new UnsupportedOperationException();
+    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), true));
   }
 
   /** The start of the slice's mentions, as NDJSON, in the same order as its assignment. */
   public CompletableFuture<Chunk> mentions(Slice slice) {
-    throw new UnsupportedOperationException();
+    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), false));
+  }
+
+  private long shardEnd(long key) {
+    return asker.sharding().lastKey(asker.sharding().shardOf(key));
+  }
+
+  private void check(Cursor cursor, boolean fits) {
+    if (!fits || (cursor != null && cursor.epoch() != asker.epoch())) {
+      throw Cursor.refused();
+    }
+  }
+
+  static void checkLimit(int limit, int most) {
+    if (limit < 1 || limit > most) {
+      throw new BadInputException("\"limit\" is " + limit + "; expected 1 to " + most);
+    }
   }
 }

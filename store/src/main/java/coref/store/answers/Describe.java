@@ -1,0 +1,69 @@
+package coref.store.answers;
+
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.store.answers.Profile.Spelling;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The directory's second stage: each entity that was touched updates its profile, and tells the
+ * index of the spellings that it gained and lost. Its other spellings hear only of a new tier or a
+ * new digest. Tiers are geometric and digests are for small entities, so that costs a bounded
+ * amount for each mention that changed.
+ */
+record Describe() implements Stage {
+  static final int POSTINGS = 33;
+  static final int ENTRIES = 34;
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Inbox.byKey(
+        mail, Report.CONTRIBUTIONS, (entity, messages) -> update(shard, mail, entity, messages));
+  }
+
+  private static void update(Shard shard, Mail mail, long entity, List<byte[]> messages) {
+    Profile profile = new Profile(shard, entity);
+    int oldTier = profile.tier();
+    byte[] oldDigest = profile.digest();
+    Map<Spelling, Boolean> had = new LinkedHashMap<>();
+    for (byte[] message : messages) {
+      Contribution mention = Contribution.fromBytes(message);
+      had.computeIfAbsent(new Spelling(mention.type(), mention.spelling()), profile::has);
+      profile.add(mention);
+    }
+    profile.save(shard, had.keySet());
+
+    int tier = profile.tier();
+    byte[] digest = profile.digest();
+    boolean renewed = tier != oldTier || !Arrays.equals(digest, oldDigest);
+    if (renewed) {
+      profile.spellings().forEach(spelling -> had.putIfAbsent(spelling, true));
+    }
+    had.forEach(
+        (spelling, before) -> {
+          boolean now = profile.has(spelling);
+          if (before != now || (now && renewed)) {
+            Posting posting = new Posting(entity, before ? oldTier : 0, now ? tier : 0, digest);
+            send(mail, spelling, posting);
+          }
+        });
+  }
+
+  private static void send(Mail mail, Spelling spelling, Posting posting) {
+    Name name = Name.of(spelling.text());
+    long list = name.key(spelling.type());
+    mail.send(POSTINGS, list).fixed64(list).bytes(posting.toBytes());
+    if (posting.uses() != 0) {
+      Lexicon.entries(
+          name,
+          spelling.type(),
+          posting.uses(),
+          (key, entry) -> entry.writeTo(mail.send(ENTRIES, key).fixed64(key)));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package coref.store.answers;
+
+import coref.inference.rows.Lookup;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.Arrays;
+
+/** A stretch of the handles on one of a large entity's pages. */
+record HandlesOn(long key, int from, int to) implements Question<long[]> {
+  @Override
+  public Kind kind() {
+    return Kind.HANDLES_ON;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(key).varint(from).varint(to);
+  }
+
+  static HandlesOn readFrom(ByteReader in) {
+    return new HandlesOn(in.fixed64(), in.count(), in.count());
+  }
+
+  @Override
+  public void answer(Lookup shard, ByteWriter out) {
+    out.longs(Arrays.copyOfRange(shard.page(key), from, to));
+  }
+
+  @Override
+  public long[] readAnswer(ByteReader in) {
+    return in.longs();
+  }
+}

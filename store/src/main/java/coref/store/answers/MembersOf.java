@@ -1,0 +1,72 @@
+package coref.store.answers;
+
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Members;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** An entity, and where up to {@code limit} of its mentions are, from a position on. */
+record MembersOf(long key, long from, int limit) implements Question<MembersOf.Answer> {
+  /** Without an entity, the id is unknown or leads to {@code successor}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Answer(Entity entity, long successor, long[] handles, List<HandlesOn> pages) {}
+
+  @Override
+  public Kind kind() {
+    return Kind.MEMBERS_OF;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(key).varint(from).varint(limit);
+  }
+
+  static MembersOf readFrom(ByteReader in) {
+    return new MembersOf(in.fixed64(), in.varint(), in.count());
+  }
+
+  @Override
+  public void answer(Lookup shard, ByteWriter out) {
+    Members members = shard.members(key);
+    if (members == null) {
+      out.varint(0).fixed64(shard.successor(key));
+      return;
+    }
+    new Profile(shard.rows(), key).describe().writeTo(out.varint(1));
+    long[] handles = members.handles();
+    out.longs(
+        Arrays.copyOfRange(
+            handles, within(from, handles.length), within(from + limit, handles.length)));
+    List<HandlesOn> pages = new ArrayList<>();
+    long start = handles.length;
+    for (Members.Page page : members.pages()) {
+      int first = within(from - start, page.size());
+      int end = within(from + limit - start, page.size());
+      if (first < end) {
+        pages.add(new HandlesOn(page.id(), first, end));
+      }
+      start += page.size();
+    }
+    out.varint(pages.size());
+    pages.forEach(page -> page.writeTo(out));
+  }
+
+  private static int within(long position, int size) {
+    return (int) Math.max(0, Math.min(position, size));
+  }
+
+  @Override
+  public Answer readAnswer(ByteReader in) {
+    if (in.count() == 0) {
+      return new Answer(null, in.fixed64(), new long[0], List.of());
+    }
+    Answer answer = new Answer(Entity.readFrom(in), key, in.longs(), new ArrayList<>());
+    for (int left = in.count(); left > 0; left--) {
+      answer.pages.add(HandlesOn.readFrom(in));
+    }
+    return answer;
+  }
+}

@@ -1,0 +1,50 @@
+package coref.store.answers;
+
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.store.answers.SnapshotReader.Resolved;
+import java.util.Optional;
+
+/** A mention and its entity. */
+record MentionById(String id) implements Question<Optional<Resolved>> {
+  @Override
+  public Kind kind() {
+    return Kind.MENTION_BY_ID;
+  }
+
+  @Override
+  public long key() {
+    return Lookup.keyOf(id);
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.string(id);
+  }
+
+  static MentionById readFrom(ByteReader in) {
+    return new MentionById(in.string());
+  }
+
+  @Override
+  public void answer(Lookup shard, ByteWriter out) {
+    long handle = shard.handleOf(id);
+    Assignment assignment = shard.assignment(handle);
+    out.fixed64(assignment == null ? Ids.NONE : assignment.entity());
+    if (assignment != null) {
+      out.bytes(shard.rows().get(Tables.MENTIONS, handle));
+    }
+  }
+
+  @Override
+  public Optional<Resolved> readAnswer(ByteReader in) {
+    long entity = in.fixed64();
+    return entity == Ids.NONE
+        ? Optional.empty()
+        : Optional.of(new Resolved(Lookup.mentionOf(in.bytes()), Ids.format(entity)));
+  }
+}

@@ -1,0 +1,151 @@
+package coref.store.answers;
+
+import coref.inference.stage.Sharding;
+import coref.model.Hashes;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * A name as search sees it. Spellings that differ in case, accents, script, punctuation or the
+ * order of their words are one name.
+ *
+ * @param words in the order of the spelling
+ */
+record Name(List<String> words) {
+  /** The score of the very name that was asked for. Any other scores less. */
+  static final int EXACT = 100;
+
+  static final int NO_MATCH = 0;
+
+  private static final int MAX_WORDS = 32;
+  private static final int MAX_TYPOS = 2;
+  private static final int MINOR_WORD_COST = 2;
+  private static final int EXTRA_WORD_COST = 8;
+  private static final int TYPO_COST = 12;
+  private static final int INITIAL_COST = 20;
+
+  /** Legal forms, titles and joining words, which people leave out as they please. */
+  private static final Set<String> MINOR =
+      Set.of(
+          """
+          ab ag aps as asa bhd bv bvba cie co company corp corporation cv gmbh inc incorporated jsc
+          kft kg kgaa kk lda limited llc llp lp ltd ltda mbh nv oao ojsc ooo oy oyj pao pjsc plc pte
+          pty pvt sa sarl sas sdn se sl spa sprl srl sro ug zao
+          dr jr miss mr mrs ms prof sir sr
+          and of the"""
+              .split("\\s+"));
+
+  static Name of(String spelling) {
+    List<String> words = Words.of(spelling);
+    if (words.isEmpty()) {
+      return new Name(List.of(spelling.replaceAll("\\s", "")));
+    }
+    return new Name(joinLegalForms(words.subList(0, Math.min(words.size(), MAX_WORDS))));
+  }
+
+  /** "N.V." is "nv", while "J.R." before a surname stays two initials. */
+  private static List<String> joinLegalForms(List<String> words) {
+    int from = words.size();
+    while (from > 0 && words.get(from - 1).length() == 1) {
+      from--;
+    }
+    for (; from < words.size() - 1; from++) {
+      String form = String.join("", words.subList(from, words.size()));
+      if (MINOR.contains(form)) {
+        List<String> joined = new ArrayList<>(words.subList(0, from));
+        joined.add(form);
+        return joined;
+      }
+    }
+    return words;
+  }
+
+  /** The words in order, as one string: equal for equal names. */
+  String text() {
+    List<String> sorted = new ArrayList<>(words);
+    sorted.sort(null);
+    return String.join(" ", sorted);
+  }
+
+  /** The key of the entities of a type that have the name. Both types lie on one shard. */
+  long key(Mention.Type type) {
+    return (Sharding.key(Hashes.of(text())) & ~1L) | type.ordinal();
+  }
+
+  /** The words that carry the name: no initials or minor words, unless it has nothing else. */
+  List<String> majorWords() {
+    List<String> major = new ArrayList<>(words);
+    major.removeIf(Name::isMinor);
+    return major.isEmpty() ? words : major;
+  }
+
+  /** Its first initial, or "". */
+  String initial() {
+    return words.stream().filter(word -> word.length() == 1).findFirst().orElse("");
+  }
+
+  private static boolean isMinor(String word) {
+    return word.length() <= 1 || MINOR.contains(word);
+  }
+
+  static boolean isMistypedMinor(String word) {
+    return MINOR.stream().anyMatch(minor -> minor.length() > 2 && Words.oneTypoApart(word, minor));
+  }
+
+  /**
+   * How well another name answers a search for this one, from {@link #NO_MATCH} to {@link #EXACT}.
+   * Words are paired off: equal ones first, then by a typo, then by an initial. Only one of the two
+   * names may have major words left over.
+   */
+  int score(Name other) {
+    List<String> mine = new ArrayList<>(words);
+    List<String> theirs = new ArrayList<>(other.words);
+    mine.removeIf(theirs::remove);
+    int typos = pairOff(mine, theirs, Name::isTypo);
+    int initials = pairOff(mine, theirs, Name::isInitial);
+    int myExtra = majorCount(mine);
+    int theirExtra = majorCount(theirs);
+    if (typos > MAX_TYPOS || (myExtra > 0 && theirExtra > 0) || mine.size() == words.size()) {
+      return NO_MATCH;
+    }
+    int extra = myExtra + theirExtra;
+    int minor = mine.size() + theirs.size() - extra;
+    int cost = typos * TYPO_COST + initials * INITIAL_COST + minor * MINOR_WORD_COST;
+    return Math.max(1, EXACT - cost - extra * EXTRA_WORD_COST);
+  }
+
+  private static int pairOff(
+      List<String> mine, List<String> theirs, BiPredicate<String, String> alike) {
+    int before = mine.size();
+    mine.removeIf(
+        word -> {
+          for (int i = 0; i < theirs.size(); i++) {
+            if (alike.test(word, theirs.get(i))) {
+              theirs.remove(i);
+              return true;
+            }
+          }
+          return false;
+        });
+    return before - mine.size();
+  }
+
+  private static boolean isTypo(String a, String b) {
+    return Math.min(a.length(), b.length()) > 1 && Words.oneTypoApart(a, b);
+  }
+
+  private static boolean isInitial(String a, String b) {
+    return (a.length() == 1 && b.startsWith(a)) || (b.length() == 1 && a.startsWith(b));
+  }
+
+  private static int majorCount(List<String> words) {
+    int count = 0;
+    for (String word : words) {
+      count += isMinor(word) ? 0 : 1;
+    }
+    return count;
+  }
+}

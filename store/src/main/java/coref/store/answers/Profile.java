@@ -1,0 +1,192 @@
+package coref.store.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.inference.rows.Ids;
+import coref.inference.stage.Rows;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Table;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What queries know of an entity, kept at its home. It counts its mentions' terms and spellings, so
+ * a mention can leave at the cost of joining, and no other mention is read.
+ *
+ * <p>It is one {@link Bag}: a header whose count is the size, then the terms, then the spellings.
+ */
+final class Profile {
+  static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
+
+  /** An entity with more terms or spellings than this has no digest. */
+  private static final int DIGEST_TERMS = 128;
+
+  private static final int FEW_SPELLINGS = 32;
+  private static final long HEADER = 0;
+  private static final long SPELLINGS = Terms.LIMIT;
+  private static final long SPELLING_HASH = (1L << 46) - 1;
+
+  /** A name as it was written. A revision may change the type of an entity's only mention. */
+  record Spelling(Mention.Type type, String text) {
+    private long item() {
+      return SPELLINGS + ((Hashes.of(text) & SPELLING_HASH) << 1 | type.ordinal());
+    }
+
+    private static Spelling of(long item, byte[] payload) {
+      return new Spelling(Mention.Type.values()[(int) (item & 1)], new String(payload, UTF_8));
+    }
+  }
+
+  private final long entity;
+  private final Bag bag;
+  private final List<Trait> traits = new ArrayList<>();
+  private long size;
+  private int tier;
+
+  /** The item of the spelling that is shown, or 0 if it is the first. */
+  private long shown;
+
+  Profile(Rows rows, long entity) {
+    this.entity = entity;
+    this.bag = new Bag(rows, TABLE, entity);
+    if (!bag.isEmpty()) {
+      size = bag.count(HEADER);
+      ByteReader in = new ByteReader(bag.payload(HEADER));
+      tier = in.count();
+      shown = in.varint();
+      traits.addAll(Trait.read(in));
+    }
+  }
+
+  boolean hasAll(long[] terms) {
+    for (long term : terms) {
+      if (bag.count(term) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Entity describe() {
+    Spelling name = spellings(shown, 1).get(0);
+    Map<String, String> attrs = new LinkedHashMap<>();
+    traits.forEach(trait -> attrs.put(trait.key(), trait.value()));
+    return new Entity(Ids.format(entity), name.type, name.text, size, attrs);
+  }
+
+  /** The size in coarse steps, as of the last {@link #save}. */
+  int tier() {
+    return tier;
+  }
+
+  /** The digest of its terms, or none if it would be long or repeated under many names. */
+  byte[] digest() {
+    LongList terms = new LongArrayList();
+    int[] spellings = {0};
+    bag.scan(
+        HEADER + 1,
+        (item, count, payload) ->
+            item < SPELLINGS
+                ? terms.add(item) && terms.size() <= DIGEST_TERMS
+                : ++spellings[0] <= FEW_SPELLINGS);
+    boolean few = terms.size() <= DIGEST_TERMS && spellings[0] <= FEW_SPELLINGS;
+    return few ? Terms.digest(terms) : Terms.NO_DIGEST;
+  }
+
+  boolean has(Spelling spelling) {
+    return bag.count(spelling.item()) > 0;
+  }
+
+  List<Spelling> spellings() {
+    return spellings(SPELLINGS, Integer.MAX_VALUE);
+  }
+
+  private List<Spelling> spellings(long first, int most) {
+    List<Spelling> spellings = new ArrayList<>();
+    bag.scan(
+        Math.max(first, SPELLINGS),
+        (item, count, payload) ->
+            spellings.add(Spelling.of(item, payload)) && spellings.size() < most);
+    return spellings;
+  }
+
+  void add(Contribution mention) {
+    size += mention.amount();
+    Spelling spelling = new Spelling(mention.type(), mention.spelling());
+    bag.add(spelling.item(), mention.amount(), spelling.text.getBytes(UTF_8));
+    for (long term : mention.terms()) {
+      bag.add(term, mention.amount(), Bag.NO_PAYLOAD);
+    }
+    mention.traits().forEach(this::offer);
+  }
+
+  /** Shows the trait if there is room, or in place of a rarer value of the same attribute. */
+  private void offer(Trait trait) {
+    for (int i = 0; i < traits.size(); i++) {
+      Trait rival = traits.get(i);
+      if (rival.key().equals(trait.key())) {
+        if (!rival.equals(trait) && bag.count(trait.term()) > bag.count(rival.term())) {
+          traits.set(i, trait);
+        }
+        return;
+      }
+    }
+    traits.add(trait);
+    if (traits.size() > 2 * Trait.SHOWN) {
+      traits.remove(Collections.max(traits, Trait.ORDER));
+    }
+  }
+
+  /**
+   * Settles what is shown, and writes what changed.
+   *
+   * @param touched the spellings of the mentions that joined or left
+   */
+  void save(Shard shard, Collection<Spelling> touched) {
+    traits.removeIf(trait -> bag.count(trait.term()) == 0);
+    traits.sort(Trait.ORDER);
+    tier = Namesakes.tier(size, tier);
+    ByteWriter header = new ByteWriter().varint(tier).varint(mostUsed(touched));
+    Trait.write(traits.subList(0, Math.min(traits.size(), Trait.SHOWN)), header);
+    bag.add(HEADER, size - bag.count(HEADER), header.toBytes());
+    bag.save(shard);
+  }
+
+  /**
+   * Exact among a few spellings. Among many, only one that was just used can overtake the one that
+   * is shown.
+   */
+  private long mostUsed(Collection<Spelling> touched) {
+    LongList items = new LongArrayList();
+    bag.scan(SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
+    if (items.size() <= 1) {
+      return 0;
+    }
+    touched.forEach(spelling -> items.add(spelling.item()));
+    items.add(Math.max(shown, SPELLINGS));
+    long best = items.getLong(0);
+    for (long item : items) {
+      long lead = bag.count(item) - bag.count(best);
+      if (lead > 0 || (lead == 0 && isFuller(item, best))) {
+        best = item;
+      }
+    }
+    return best;
+  }
+
+  /** Between spellings that are used equally often, the longer says more. */
+  private boolean isFuller(long item, long rival) {
+    int lead = bag.payload(item).length - bag.payload(rival).length;
+    return lead > 0 || (lead == 0 && item < rival);
+  }
+}

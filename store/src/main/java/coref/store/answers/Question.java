@@ -1,0 +1,47 @@
+package coref.store.answers;
+
+import coref.inference.rows.Lookup;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.function.Function;
+
+/**
+ * Something that one shard can answer with a bounded number of reads. Each kind keeps both ends of
+ * its wire format in one place.
+ *
+ * @param <A> the answer, as the gateway sees it
+ */
+interface Question<A> {
+  /** The kinds, in the order of their numbers on the wire. */
+  enum Kind {
+    MENTION_BY_ID(MentionById::readFrom),
+    MENTION_AT(MentionAt::readFrom),
+    MEMBERS_OF(MembersOf::readFrom),
+    HANDLES_ON(HandlesOn::readFrom),
+    ENTITIES_NAMED(EntitiesNamed::readFrom),
+    NAMES_LIKE(NamesLike::readFrom),
+    PROFILE_OF(ProfileOf::readFrom),
+    CONFLICTS_FROM(ConflictsFrom::readFrom),
+    LINES_OF(LinesOf::readFrom);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Function<ByteReader, Question<?>> reader;
+
+    Kind(Function<ByteReader, Question<?>> reader) {
+      this.reader = reader;
+    }
+  }
+
+  Kind kind();
+
+  /** A key on the shard to ask. */
+  long key();
+
+  void writeTo(ByteWriter out);
+
+  /** Runs on the shard. */
+  void answer(Lookup shard, ByteWriter out);
+
+  /** Reads what {@link #answer} wrote, all of it. */
+  A readAnswer(ByteReader in);
+}

@@ -1,0 +1,68 @@
+package coref.store.answers;
+
+import coref.model.Hashes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
+
+/**
+ * A term stands for one value of one attribute: a hash of the key and the value's words. Each part
+ * of a list such as {@code associates} is a value.
+ */
+final class Terms {
+  /** Terms lie from 1 up to this. One wrong match is expected in 2^36 comparisons. */
+  static final long LIMIT = 1L << 36;
+
+  /** The digest that rules nothing out. */
+  static final byte[] NO_DIGEST = {};
+
+  private Terms() {}
+
+  static long[] of(Map<String, String> attrs) {
+    LongList terms = new LongArrayList();
+    attrs.forEach(
+        (key, value) -> {
+          for (String part : value.split(";", 0)) {
+            if (!part.isBlank()) {
+              terms.add(of(key, part));
+            }
+          }
+        });
+    return terms.toLongArray();
+  }
+
+  /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
+  static long of(String key, String value) {
+    String letters = String.join("", Words.of(value));
+    long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
+    return Math.max(1, hash & (LIMIT - 1));
+  }
+
+  /** Two bytes for each term, by which a long list of namesakes is sifted without visiting them. */
+  static byte[] digest(LongList terms) {
+    byte[] digest = new byte[2 * Math.max(1, terms.size())];
+    for (int i = 0; i < terms.size(); i++) {
+      digest[2 * i] = (byte) terms.getLong(i);
+      digest[2 * i + 1] = (byte) (terms.getLong(i) >>> 8);
+    }
+    return digest;
+  }
+
+  /** Whether the digest that begins at {@code from} may have come from a list with all of these. */
+  static boolean mayHaveAll(byte[] digest, int from, long[] terms) {
+    if (from == digest.length) {
+      return true;
+    }
+    for (long term : terms) {
+      int i = from;
+      while (i < digest.length
+          && (digest[i] != (byte) term || digest[i + 1] != (byte) (term >>> 8))) {
+        i += 2;
+      }
+      if (i == digest.length) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,78 @@
+package coref.store.answers;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** An attribute that a search result shows, to tell an entity from its namesakes. */
+record Trait(String key, String value) {
+  /** How many an entity shows. */
+  static final int SHOWN = 3;
+
+  private static final int MAX_LENGTH = 120;
+
+  /** The keys that tell people most, in that order. Rows hold positions in this list. */
+  private static final List<String> TELLING =
+      List.of(
+          "birth_date",
+          "city",
+          "org",
+          "occupation",
+          "birth_place",
+          "country",
+          "region",
+          "postcode",
+          "identifier",
+          "address");
+
+  static final Comparator<Trait> ORDER =
+      Comparator.comparingInt(Trait::rank).thenComparing(Trait::key);
+
+  /** The most telling of a mention's attributes. */
+  static List<Trait> of(Map<String, String> attrs) {
+    List<Trait> traits = new ArrayList<>();
+    attrs.forEach(
+        (key, value) -> {
+          if (key.length() + value.length() <= MAX_LENGTH
+              && !value.isBlank()
+              && value.indexOf(';') < 0) {
+            traits.add(new Trait(key, value));
+          }
+        });
+    traits.sort(ORDER);
+    return traits.subList(0, Math.min(SHOWN, traits.size()));
+  }
+
+  long term() {
+    return Terms.of(key, value);
+  }
+
+  private int rank() {
+    int rank = TELLING.indexOf(key);
+    return rank < 0 ? TELLING.size() : rank;
+  }
+
+  static void write(List<Trait> traits, ByteWriter out) {
+    out.varint(traits.size());
+    for (Trait trait : traits) {
+      int rank = trait.rank();
+      out.varint(rank);
+      if (rank == TELLING.size()) {
+        out.string(trait.key);
+      }
+      out.string(trait.value);
+    }
+  }
+
+  static List<Trait> read(ByteReader in) {
+    List<Trait> traits = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      int rank = in.count();
+      traits.add(new Trait(rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
+    }
+    return traits;
+  }
+}

@@ -1,0 +1,120 @@
+package coref.store.answers;
+
+import com.ibm.icu.text.Transliterator;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Splits text into words without case, accents or script. The directory's rows depend on it, so it
+ * stays apart from the model's normalisation, which may change with any model.
+ */
+final class Words {
+  private static final int CACHED_WORDS = 1 << 15;
+  private static final int LONGEST_CACHED = 32;
+  private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
+
+  /** Loaded on first need, since that takes most of a second. */
+  private static final class Icu {
+    // BGN spells Cyrillic as passports and filings do: "Zhukov", where Any-Latin gives "Zukov".
+    static final Transliterator TO_LATIN =
+        Transliterator.getInstance("Russian-Latin/BGN; Any-Latin; Latin-ASCII");
+  }
+
+  private Words() {}
+
+  static List<String> of(String text) {
+    List<String> words = new ArrayList<>();
+    for (String word :
+        split(isAscii(text) ? text : Normalizer.normalize(text, Normalizer.Form.NFKC))) {
+      if (isAscii(word)) {
+        words.add(word);
+      } else {
+        words.addAll(split(latin(word)));
+      }
+    }
+    return words;
+  }
+
+  /** Runs of letters and digits, in lower case. An apostrophe does not end one. */
+  private static List<String> split(String text) {
+    List<String> words = new ArrayList<>();
+    StringBuilder word = new StringBuilder();
+    for (int i = 0; i < text.length(); ) {
+      int c = text.codePointAt(i);
+      i += Character.charCount(c);
+      if (isApostrophe(c)) {
+        continue;
+      }
+      if (Character.isLetterOrDigit(c) || isMark(c)) {
+        word.appendCodePoint(Character.toLowerCase(c));
+      } else if (!word.isEmpty()) {
+        words.add(word.toString());
+        word.setLength(0);
+      }
+    }
+    if (!word.isEmpty()) {
+      words.add(word.toString());
+    }
+    return words;
+  }
+
+  private static boolean isApostrophe(int c) {
+    return c == '\'' || c == '’' || (c >= 'ʹ' && c <= 'ʿ');
+  }
+
+  private static boolean isMark(int c) {
+    int type = Character.getType(c);
+    return type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK;
+  }
+
+  private static String latin(String word) {
+    String latin = LATIN.get(word);
+    if (latin == null) {
+      latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
+      if (LATIN.size() >= CACHED_WORDS) {
+        LATIN.clear();
+      }
+      if (word.length() <= LONGEST_CACHED) {
+        LATIN.put(word, latin);
+      }
+    }
+    return latin;
+  }
+
+  private static boolean isAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > 127) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether one wrong, missing or extra letter, or one swap of neighbours, parts two words. */
+  static boolean oneTypoApart(String a, String b) {
+    if (a.length() < b.length()) {
+      return oneTypoApart(b, a);
+    }
+    if (a.length() > b.length() + 1) {
+      return false;
+    }
+    int same = 0;
+    while (same < b.length() && a.charAt(same) == b.charAt(same)) {
+      same++;
+    }
+    int rest = b.length() - same;
+    if (a.length() > b.length()) {
+      return a.regionMatches(same + 1, b, same, rest);
+    }
+    if (rest == 0) {
+      return false;
+    }
+    return a.regionMatches(same + 1, b, same + 1, rest - 1)
+        || (a.charAt(same) == b.charAt(same + 1)
+            && a.charAt(same + 1) == b.charAt(same)
+            && a.regionMatches(same + 2, b, same + 2, rest - 2));
+  }
+}
