@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Durable, immutable files that any node can fetch: segments, models and manifests. */
+/** Durable, immutable files that any node can fetch: segments and models. */
 public interface Blobs {
   /** A blob, and the epoch that it was written for. */
   record Listed(long id, long epoch) {}
 
   /**
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
+   * The caller may move or delete the file afterwards, and never changes it.
    *
    * @param epoch the epoch being built. Until that epoch is published the blob is never garbage
    */

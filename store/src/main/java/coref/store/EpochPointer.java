@@ -25,6 +25,12 @@ public interface EpochPointer {
   /** Stops retaining the epochs before this one. Their blobs may be deleted afterwards. */
   void retireBefore(long epoch) throws IOException, DeposedException;
 
+  /** Asks for a refit, durably. Any node may. */
+  void requestRefit() throws IOException;
+
+  /** How many refits were ever asked for. A manifest says how many of them it has taken up. */
+  long refitRequests() throws IOException;
+
   /** Another distributor has taken over. */
   final class DeposedException extends Exception {
     private static final long serialVersionUID = 1L;

@@ -1,5 +1,7 @@
 package coref.store;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -30,5 +32,18 @@ public record EpochReport(
       long slowestMillis,
       int slowestShard,
       long bytesSent)
-      implements Serializable {}
+      implements Serializable {
+
+    /** From the stage's wall time, and the time of each shard's task. */
+    public static StageReport of(String name, long wallNanos, long[] taskNanos, long bytesSent) {
+      int slowest = 0;
+      long sum = 0;
+      for (int shard = 0; shard < taskNanos.length; shard++) {
+        sum += taskNanos[shard];
+        slowest = taskNanos[shard] > taskNanos[slowest] ? shard : slowest;
+      }
+      return new StageReport(name, NANOSECONDS.toMillis(wallNanos), NANOSECONDS.toMillis(sum),
+          NANOSECONDS.toMillis(taskNanos[slowest]), slowest, bytesSent);
+    }
+  }
 }

@@ -1,6 +1,48 @@
 package coref.store;
 
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Names one immutable file of a shard's rows: its blob, its length and its checksum. */
-public record Segment(long blob, long bytes, long checksum) implements Serializable {}
+/**
+ * Names one immutable file of a shard's rows, and the keys for which it counts. Compaction replaces
+ * a large file piece by piece, so the file may hold more.
+ */
+public record Segment(long blob, long bytes, int checksum, long firstKey, long lastKey)
+    implements Serializable {
+
+  /** What is left, in up to two pieces, when the keys from first to last no longer count. */
+  public List<Segment> without(long first, long last) {
+    List<Segment> left = new ArrayList<>();
+    if (firstKey < first) {
+      left.add(new Segment(blob, bytes, checksum, firstKey, Math.min(lastKey, first - 1)));
+    }
+    if (lastKey > last) {
+      left.add(new Segment(blob, bytes, checksum, Math.max(firstKey, last + 1), lastKey));
+    }
+    return left;
+  }
+
+  public static void write(List<Segment> stack, ByteWriter out) {
+    out.varint(stack.size());
+    long previous = 0;
+    for (Segment segment : stack) {
+      out.signed(segment.blob - previous).varint(segment.bytes).fixed32(segment.checksum);
+      // The bounds are round binary numbers, and so are short when written backwards.
+      out.varint(Long.reverse(segment.firstKey)).varint(Long.reverse(segment.lastKey + 1));
+      previous = segment.blob;
+    }
+  }
+
+  public static List<Segment> read(ByteReader in) {
+    List<Segment> stack = new ArrayList<>();
+    long blob = 0;
+    for (int left = in.count(); left > 0; left--) {
+      blob += in.signed();
+      stack.add(new Segment(blob, in.varint(), in.fixed32(), Long.reverse(in.varint()), Long.reverse(in.varint()) - 1));
+    }
+    return List.copyOf(stack);
+  }
+}

@@ -1,0 +1,150 @@
+package coref.store.compaction;
+
+import coref.inference.stage.Sharding;
+import coref.store.Segment;
+import coref.store.segment.Layer;
+import coref.store.segment.LayerStack;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Puts an epoch's writes on top of a shard's segments, and compacts a bounded amount. What it
+ * writes depends on the shard's contents alone.
+ *
+ * <p>Compaction is tiered, since every byte written is sent to three disks and kept for the
+ * retention, while one more layer costs a read only a probe of its filter.
+ *
+ * <ul>
+ *   <li>The <i>young</i> segments, small and on top, are merged into the epoch's own delta. So a
+ *       small epoch writes exactly one file.
+ *   <li>The <i>old</i> ones are merged a slice of the keys at a time, within a budget that follows
+ *       the delta's size. So no epoch rewrites the whole shard, or needs the room to.
+ *   <li>While too much of the old ones is garbage, slices are merged in full, in turn.
+ * </ul>
+ */
+public final class Compactor {
+  private static final int SLICES = 16;
+  private static final int BUDGET_IN_DELTAS = 3;
+  private static final double MOST_GARBAGE = 1 / 3.0;
+
+  /**
+   * @param youngBytes the size from which a segment is old
+   * @param fileBytes the size beyond which a segment is divided, if it spans several slices
+   */
+  public record Limits(long youngBytes, long fileBytes) implements Serializable {
+    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20);
+  }
+
+  /** The new stack, and the bytes written: with the young segments, and from old ones. */
+  public record Result(List<Segment> stack, long deltaBytes, long compactedBytes) {}
+
+  private final SegmentFolder folder;
+  private final long epoch;
+  private final Limits limits;
+  private final Slice whole;
+
+  public Compactor(SegmentFolder folder, long epoch, Limits limits, Sharding sharding, int shard) {
+    this.folder = folder;
+    this.epoch = epoch;
+    this.limits = limits;
+    this.whole = Slice.of(sharding, shard);
+  }
+
+  /**
+   * All lists are oldest first.
+   *
+   * @param layers one for each of the segments
+   */
+  public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes) throws IOException {
+    int old = segments.size();
+    while (old > 0 && segments.get(old - 1).bytes() < limits.youngBytes && whole.isCoveredBy(layers.get(old - 1))) {
+      old--;
+    }
+    long writtenBytes = writes.stream().mapToLong(whole::bytesOf).sum();
+    int kept = segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
+    List<Segment> delta = writeDelta(Stream.concat(layers.stream().skip(kept), writes.stream()).toList(), kept == 0);
+
+    List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), BUDGET_IN_DELTAS * bytes(delta));
+    List<Segment> merged = new ArrayList<>();
+    for (Merge merge : merges) {
+      LayerStack inputs = new LayerStack(merge.inputs().stream().map(layers::get).toList());
+      write(inputs, merge.slice(), merge.bottom()).ifPresent(merged::add);
+    }
+
+    List<Segment> stack = new ArrayList<>();
+    for (int i = 0; i < old; i++) {
+      stack.addAll(remainder(segments.get(i), i, merges));
+    }
+    stack.addAll(merged);
+    stack.addAll(segments.subList(old, kept));
+    stack.addAll(delta);
+    return new Result(stack, bytes(delta), bytes(merged));
+  }
+
+  /** How many young segments go into the delta. The tiniest count as equal, to keep tiers few. */
+  private int absorbed(List<Segment> young, long writtenBytes) {
+    long floor = limits.youngBytes / 64;
+    long[] sizes = new long[young.size() + 1];
+    for (int i = 0; i < sizes.length; i++) {
+      sizes[i] = Math.max(floor, i < young.size() ? young.get(i).bytes() : writtenBytes);
+    }
+    return Merge.tier(sizes) - 1;
+  }
+
+  private List<Segment> writeDelta(List<Layer> inputs, boolean bottom) throws IOException {
+    long bytes = inputs.stream().mapToLong(whole::bytesOf).sum();
+    int files = 1;
+    while (files < SLICES && bytes / files > limits.fileBytes) {
+      files *= 2;
+    }
+    LayerStack stack = new LayerStack(inputs);
+    List<Segment> delta = new ArrayList<>();
+    for (Slice slice : whole.split(files)) {
+      write(stack, slice, bottom).ifPresent(delta::add);
+    }
+    return delta;
+  }
+
+  /** The merges that fit the budget, and at least one if any is due. */
+  private List<Merge> plan(List<Segment> segments, List<Layer> layers, long budget) {
+    List<Slice> slices = whole.split(SLICES);
+    long stored = bytes(segments);
+    boolean wasteful = Garbage.liveBytes(layers, slices) < stored * (1 - MOST_GARBAGE);
+    List<Merge> chosen = new ArrayList<>();
+    long spent = 0;
+    for (Merge merge : Merge.due(layers, slices, wasteful, limits.fileBytes)) {
+      spent += merge.bytes();
+      if (chosen.isEmpty() || spent <= budget) {
+        chosen.add(merge);
+      }
+    }
+    return chosen;
+  }
+
+  private Optional<Segment> write(LayerStack inputs, Slice slice, boolean bottom) throws IOException {
+    return folder.write(epoch, slice.first(), slice.last(), writer -> inputs.mergeInto(writer, slice.first(), slice.last(), bottom));
+  }
+
+  /** What the merges leave of the segment at this place in the stack. */
+  private static List<Segment> remainder(Segment segment, int place, List<Merge> merges) {
+    List<Segment> left = List.of(segment);
+    for (Merge merge : merges) {
+      if (merge.inputs().contains(place)) {
+        Slice gone = merge.slice();
+        left = left.stream().flatMap(piece -> piece.without(gone.first(), gone.last()).stream()).toList();
+      }
+    }
+    return left;
+  }
+
+  /** The size of the files, each counted once. */
+  private static long bytes(List<Segment> segments) {
+    return segments.stream().collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max)).values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,37 @@
+package coref.store.compaction;
+
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Table;
+import coref.store.segment.Layer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A range of a shard's keys, both ends included. */
+record Slice(long first, long last) {
+  static Slice of(Sharding sharding, int shard) {
+    return new Slice(sharding.firstKey(shard), sharding.lastKey(shard));
+  }
+
+  /** Equal parts, in order. Their number is a power of two. */
+  List<Slice> split(int parts) {
+    long width = (last - first) / parts + 1;
+    List<Slice> slices = new ArrayList<>();
+    for (int i = 0; i < parts; i++) {
+      slices.add(new Slice(first + i * width, first + (i + 1) * width - 1));
+    }
+    return slices;
+  }
+
+  boolean isCoveredBy(Layer layer) {
+    return layer.firstKey() <= first && last <= layer.lastKey();
+  }
+
+  /** About how many bytes a segment needs for the layer's rows in this slice. */
+  long bytesOf(Layer layer) {
+    long bytes = 0;
+    for (Table table : layer.tables()) {
+      bytes += table.kind() == Table.Kind.SCRATCH ? 0 : layer.bytes(table.id(), first, last);
+    }
+    return bytes;
+  }
+}

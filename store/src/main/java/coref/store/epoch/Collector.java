@@ -1,0 +1,166 @@
+package coref.store.epoch;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.store.Blobs;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.Manifest;
+import coref.store.Storage;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retires old snapshots, deletes the blobs that no retained one needs, and trims the log. It has a
+ * thread of its own, so that epochs do not wait for it.
+ *
+ * <p>Let L be any snapshot that was published. A later one consists of L's blobs and of blobs
+ * written for epochs after L. So a blob written for L or earlier, which no retained snapshot up to L
+ * names, is garbage for good. That stays true however stale L is, and so a deposed distributor, a
+ * duplicate task or a publish with an unknown outcome can do no harm here.
+ */
+final class Collector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+
+  /** Listing the blobs of a cluster is not cheap. */
+  private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(15);
+
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
+
+  private final Storage storage;
+  private final long retentionNanos;
+  private final LongSupplier clock;
+  private final Thread thread = new Thread(this::repeat, "collector");
+
+  /**
+   * When each epoch was first seen to be published. That is never before it was, so a new
+   * distributor keeps the snapshots that it finds longer than it must, and never less long.
+   */
+  private final NavigableMap<Long, Long> seenAt = new TreeMap<>();
+
+  private volatile Manifest newest;
+  private volatile boolean closed;
+
+  /** For each blob, the last epoch that names it, of those up to {@link #indexed}. */
+  private final Long2LongMap lastNamed = new Long2LongOpenHashMap();
+
+  private long indexed = -1;
+  private long trimmed = -1;
+  private long collected = -1;
+
+  /** The clock is monotonic, in nanoseconds. */
+  Collector(Storage storage, Duration retention, LongSupplier clock) {
+    this.storage = storage;
+    this.retentionNanos = retention.toNanos();
+    this.clock = clock;
+  }
+
+  void start() {
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Takes note of a snapshot that is known to be published. */
+  synchronized void saw(Manifest published) {
+    if (newest == null || published.epoch() > newest.epoch()) {
+      seenAt.put(published.epoch(), clock.getAsLong());
+      newest = published;
+    }
+  }
+
+  private void repeat() {
+    long interval = Math.max(SHORTEST_INTERVAL.toNanos(), Math.min(LONGEST_INTERVAL.toNanos(), retentionNanos / 4));
+    try {
+      while (!closed) {
+        NANOSECONDS.sleep(interval);
+        try {
+          collect();
+        } catch (IOException | RuntimeException e) {
+          if (!closed) {
+            LOG.warn("collection failed, and will be repeated: {}", e.toString());
+          }
+        }
+      }
+    } catch (InterruptedException | DeposedException e) {
+      LOG.debug("collection ends: {}", e.toString());
+    }
+  }
+
+  void collect() throws IOException, DeposedException {
+    long expired = expiredBefore();
+    Manifest latest = newest;
+    if (latest == null) {
+      return;
+    }
+    if (expired > collected) {
+      if (expired > storage.pointer().oldest()) {
+        storage.pointer().retireBefore(expired);
+      }
+      deleteBlobs(latest);
+      collected = expired;
+    }
+    if (latest.epoch() > trimmed) {
+      storage.log().trim(latest.cut());
+      trimmed = latest.epoch();
+    }
+  }
+
+  /** The newest epoch that has been published for the whole retention, or 0. */
+  private synchronized long expiredBefore() {
+    long now = clock.getAsLong();
+    long expired = 0;
+    for (var seen : seenAt.entrySet()) {
+      if (now - seen.getValue() >= retentionNanos) {
+        expired = seen.getKey();
+      }
+    }
+    seenAt.headMap(expired).clear();
+    return expired;
+  }
+
+  private void deleteBlobs(Manifest latest) throws IOException {
+    // A rival may have retired even `latest`, whose blobs live on in snapshots not seen here.
+    long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
+    for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
+      Manifest manifest = epoch == latest.epoch() ? latest : storage.pointer().at(epoch).orElse(null);
+      if (manifest == null) {
+        throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
+      }
+      index(manifest);
+    }
+    lastNamed.values().removeIf(epoch -> epoch < oldest);
+    for (Blobs.Listed blob : storage.blobs().list()) {
+      if (blob.epoch() <= latest.epoch() && !lastNamed.containsKey(blob.id())) {
+        storage.blobs().delete(blob.id());
+      }
+    }
+  }
+
+  private void index(Manifest manifest) {
+    long epoch = manifest.epoch();
+    manifest.segments().forEach(stack -> stack.forEach(segment -> lastNamed.put(segment.blob(), epoch)));
+    manifest.resolution().modelAddresses().forEach(address -> lastNamed.put(StoredModels.blobOf(address), epoch));
+    indexed = epoch;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+    boolean interrupted = Thread.interrupted();
+    try {
+      thread.join(10_000);
+    } catch (InterruptedException e) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package coref.store.epoch;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.store.Cut;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.Manifest;
+import coref.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes one snapshot after another, for as long as there is work: the distributor's main loop.
+ *
+ * <p>Each attempt reads the newest snapshot and only then cuts the log. So a mention acknowledged
+ * while E is newest is in the cut of E+2 at the latest, which is promise 5.
+ */
+public final class EpochLoop implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
+
+  /** Readies the serving copies for a snapshot that is about to be published. */
+  public interface Loader {
+    /**
+     * Returns once a serving copy of each shard has its segments. The snapshot may never be
+     * published, and another with the same epoch may follow.
+     */
+    void load(Manifest candidate) throws IOException, InterruptedException;
+  }
+
+  /**
+   * @param retention how long a snapshot is kept after the next one was published
+   * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
+   */
+  public record Settings(Duration retention, Duration idlePoll) {
+    public static final Settings DEFAULT = new Settings(Duration.ofMinutes(10), Duration.ofMillis(250));
+  }
+
+  private final Storage storage;
+  private final EpochBuilder builder;
+  private final Loader loader;
+  private final Settings settings;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private Thread runner;
+  private volatile boolean closed;
+
+  public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
+    this(new EpochBuilder(site, workers), loader, settings);
+  }
+
+  EpochLoop(EpochBuilder builder, Loader loader, Settings settings) {
+    this.storage = builder.site().storage();
+    this.builder = builder;
+    this.loader = loader;
+    this.settings = settings;
+  }
+
+  /**
+   * Runs until the loop is closed or this thread is interrupted. Failed attempts are repeated.
+   *
+   * @throws DeposedException if another distributor has taken over
+   */
+  public void run() throws DeposedException {
+    synchronized (this) {
+      runner = Thread.currentThread();
+    }
+    try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime)) {
+      collector.start();
+      Duration pause = FIRST_PAUSE;
+      while (!closed) {
+        try {
+          if (!advance(collector)) {
+            awaitWakeUp();
+          }
+          pause = FIRST_PAUSE;
+        } catch (IOException | RuntimeException e) {
+          if (closed || Thread.currentThread().isInterrupted()) {
+            return;
+          }
+          LOG.warn("an attempt at an epoch failed, and will be repeated", e);
+          Thread.sleep(pause.toMillis());
+          pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      synchronized (this) {
+        runner = null;
+        notifyAll();
+      }
+    }
+  }
+
+  /** Publishes one epoch, unless there is nothing to do. */
+  private boolean advance(Collector collector) throws IOException, DeposedException, InterruptedException {
+    Manifest base = storage.pointer().latest();
+    collector.saw(base);
+    Cut cut = storage.log().cut(base.cut());
+    long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
+    if (LogSource.between(base.cut(), cut).isEmpty() && base.resolution().settled() && refitRequests == base.refitRequests()) {
+      return false;
+    }
+    Manifest next = builder.build(base, cut, refitRequests);
+    loader.load(next);
+    publish(next);
+    LOG.info("epoch {}: {} mentions taken up in {} ms; {} mentions in {} entities", next.epoch(), cut.mentionsSince(base.cut()), next.report().millis(), next.resolution().mentions(), next.resolution().entities());
+    return true;
+  }
+
+  /**
+   * A publish whose outcome is unknown may still take effect later. So the same snapshot is offered
+   * until the outcome is known: another one could lose to it, and that would look like a rival's.
+   */
+  private void publish(Manifest next) throws DeposedException, InterruptedException {
+    for (boolean unknown = false; ; unknown = true) {
+      try {
+        try {
+          storage.pointer().publish(next);
+        } catch (DeposedException e) {
+          if (!unknown || !storage.pointer().latest().equals(next)) {
+            throw e;
+          }
+        }
+        return;
+      } catch (IOException e) {
+        if (closed) {
+          throw new InterruptedException();
+        }
+        LOG.warn("epoch {} may or may not be published: {}", next.epoch(), e.toString());
+        Thread.sleep(FIRST_PAUSE.multipliedBy(3).toMillis());
+      }
+    }
+  }
+
+  private void awaitWakeUp() throws InterruptedException {
+    if (wakeUps.tryAcquire(settings.idlePoll().toNanos(), NANOSECONDS)) {
+      wakeUps.drainPermits();
+    }
+  }
+
+  /** Says that there are new mentions, or a request for a refit. */
+  public void wake() {
+    if (wakeUps.availablePermits() == 0) {
+      wakeUps.release();
+    }
+  }
+
+  public void requestRefit() throws IOException {
+    storage.pointer().requestRefit();
+    wake();
+  }
+
+  /** Abandons the epoch under way, and waits for {@link #run} to return. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    try {
+      while (runner != null && runner != Thread.currentThread()) {
+        runner.interrupt();
+        wait(1000);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package coref.store.epoch;
+
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Table;
+import coref.store.Segment;
+import coref.store.segment.Layer;
+import coref.store.segment.LayerStack;
+import coref.store.segment.MergedCursor;
+import coref.store.segment.RowCursor;
+import coref.store.segment.SegmentReader;
+import coref.store.segment.SegmentWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A shard during one stage: its published segments, the earlier stages' writes, and its own. */
+final class EpochShard implements Shard {
+  private final ShardTask task;
+  private final long firstKey;
+  private final long lastKey;
+  private final List<Layer> published;
+  private final List<Layer> written;
+  private final LayerStack beneath;
+  private final TableBuffer[] buffers = new TableBuffer[Table.MAX_TABLES];
+  private long cleared;
+
+  EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier) {
+    this.task = task;
+    this.firstKey = task.sharding().firstKey(task.shard());
+    this.lastKey = task.sharding().lastKey(task.shard());
+    this.published = published;
+    this.written = earlier.stream().filter(writes -> !writes.isEmpty()).<Layer>map(writes -> SegmentReader.of(writes.bytes())).toList();
+    this.beneath = new LayerStack(Stream.concat(published.stream(), written.stream()).toList());
+  }
+
+  @Override
+  public int index() {
+    return task.shard();
+  }
+
+  @Override
+  public Sharding sharding() {
+    return task.sharding();
+  }
+
+  List<Segment> segments() {
+    return task.base();
+  }
+
+  /** One for each of {@link #segments}. */
+  List<Layer> published() {
+    return published;
+  }
+
+  /** The earlier stages' writes, oldest first. */
+  List<Layer> written() {
+    return written;
+  }
+
+  @Override
+  public byte[] get(Table table, long key) {
+    TableBuffer buffer = buffers[table.id()];
+    byte[] row = buffer == null ? null : buffer.get(key);
+    if (row != null) {
+      return Layer.isTombstone(row) ? null : row;
+    }
+    return isCleared(table) ? null : beneath.get(table, key);
+  }
+
+  @Override
+  public void scan(Table table, long first, long last, Visitor visitor) {
+    List<RowCursor> cursors = new ArrayList<>();
+    if (buffers[table.id()] != null) {
+      cursors.add(buffers[table.id()].cursor(first, last));
+    }
+    if (!isCleared(table)) {
+      cursors.add(beneath.cursor(table, first, last, false));
+    }
+    LayerStack.visit(new MergedCursor(cursors), visitor);
+  }
+
+  @Override
+  public void put(Table table, long key, byte[] row) {
+    if (key < firstKey || key > lastKey) {
+      throw new IllegalArgumentException("key " + key + " of " + table.name() + " is not on shard " + index() + ": send it to its shard");
+    }
+    if (buffers[table.id()] == null) {
+      buffers[table.id()] = new TableBuffer(table);
+    }
+    buffers[table.id()].put(key, Objects.requireNonNull(row));
+  }
+
+  @Override
+  public void delete(Table table, long key) {
+    put(table, key, Layer.TOMBSTONE);
+  }
+
+  @Override
+  public void clear(Table table) {
+    buffers[table.id()] = null;
+    cleared |= 1L << table.id();
+  }
+
+  private boolean isCleared(Table table) {
+    return (cleared & (1L << table.id())) != 0;
+  }
+
+  /** Ends the stage. Each table's rows are let go as soon as they are packed. */
+  Writes pack() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, false);
+    writer.clear(cleared);
+    for (int id = 0; id < buffers.length; id++) {
+      if (buffers[id] != null) {
+        writer.write(buffers[id].table(), buffers[id].all());
+        buffers[id] = null;
+      }
+    }
+    if (writer.isEmpty()) {
+      return Writes.NONE;
+    }
+    writer.finish();
+    return new Writes(out.toByteArray());
+  }
+}

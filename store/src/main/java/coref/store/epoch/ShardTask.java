@@ -1,0 +1,46 @@
+package coref.store.epoch;
+
+import coref.inference.stage.Mail;
+import coref.inference.stage.Packet;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.store.Segment;
+import coref.store.segment.ShardView;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * One stage on one shard. It keeps nothing between runs, so it may run on any node, or twice.
+ *
+ * @param base the shard's segments in the snapshot that the epoch began from
+ */
+public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base) implements Serializable {
+
+  /** What the stage wrote, sent and counted, and how long that took. */
+  public record Result(Writes writes, List<Packet> packets, Tally tally, long nanos) {}
+
+  /**
+   * Runs the stage on this thread.
+   *
+   * @param earlier this shard's writes in the epoch's earlier stages, oldest first
+   * @param received what the stage before sent to this shard, in any order
+   */
+  public Result run(Site site, List<Writes> earlier, List<Packet> received) {
+    long start = System.nanoTime();
+    try (ShardView view = site.segments().open(base)) {
+      EpochShard rows = new EpochShard(this, view.layers(), earlier);
+      Tally tally = new Tally();
+      List<Packet> sent = site.host(() -> {
+        Mail mail = new Mail(shard, sharding, received);
+        stage.run(rows, mail, tally);
+        return mail.close();
+      });
+      return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package coref.store.epoch;
+
+import coref.inference.rounds.Models;
+import coref.model.Model;
+import coref.store.Blobs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
+ * that has it, and a process needs only one cache.
+ */
+public final class StoredModels implements Models {
+  private static final long serialVersionUID = 1L;
+
+  /** The model in use, the one of a refit, and some room for older snapshots. */
+  private static final int CACHED = 4;
+
+  private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
+
+  private final long epoch;
+
+  /** For the stages and the distributor of one epoch. */
+  StoredModels(long epoch) {
+    this.epoch = epoch;
+  }
+
+  @Override
+  public String save(Model model) {
+    Path file = Site.current().segments().temporary();
+    try {
+      try {
+        Files.write(file, model.toBytes());
+        return Site.current().storage().blobs().put(file, epoch) + ":" + model.version();
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Model load(String address) {
+    try {
+      return load(Site.current().storage().blobs(), address);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The model at an address that a snapshot names. Cheap when repeated. */
+  public static Model load(Blobs blobs, String address) throws IOException {
+    synchronized (CACHE) {
+      Model model = CACHE.get(address);
+      if (model == null) {
+        model = fetch(blobs, address);
+        if (CACHE.size() == CACHED) {
+          CACHE.remove(CACHE.keySet().iterator().next());
+        }
+        CACHE.put(address, model);
+      }
+      return model;
+    }
+  }
+
+  private static Model fetch(Blobs blobs, String address) throws IOException {
+    Path folder = Files.createTempDirectory("coref-model");
+    Path file = folder.resolve("model");
+    try {
+      blobs.fetch(blobOf(address), file);
+      Model model = Model.fromBytes(Files.readAllBytes(file));
+      if (!address.endsWith(":" + model.version())) {
+        throw new IOException("model " + address + " has the version " + model.version() + ": its blob is corrupt");
+      }
+      return model;
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(folder);
+    }
+  }
+
+  static long blobOf(String address) {
+    return Long.parseLong(address.substring(0, address.indexOf(':')));
+  }
+}

@@ -1,0 +1,39 @@
+package coref.store.segment;
+
+import coref.inference.stage.Table;
+import java.util.List;
+
+/** Changes to a shard's tables, which hide what older layers say: a segment, or a stage's writes. */
+public interface Layer {
+  /** Stands for a deleted row. It is told from an empty row by {@link #isTombstone}. */
+  @SuppressWarnings("MutablePublicArray")
+  byte[] TOMBSTONE = new byte[0];
+
+  static boolean isTombstone(byte[] row) {
+    return row == TOMBSTONE;
+  }
+
+  /** The layer says nothing of keys before this. */
+  default long firstKey() {
+    return 0;
+  }
+
+  /** The layer says nothing of keys after this. */
+  default long lastKey() {
+    return Long.MAX_VALUE;
+  }
+
+  /** The tables that have rows or tombstones here. */
+  List<Table> tables();
+
+  /** One bit for each table whose rows in older layers are all deleted. */
+  long cleared();
+
+  /** The row, a tombstone, or null if this layer does not mention the key. */
+  byte[] get(int table, long key);
+
+  RowCursor cursor(int table, long first, long last);
+
+  /** About how many bytes the table's rows in this range take up. */
+  long bytes(int table, long first, long last);
+}

@@ -1,0 +1,183 @@
+package coref.store.segment;
+
+import coref.inference.stage.Rows;
+import coref.inference.stage.Table;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Layers read as one: the newest that mentions a key decides. Thread-safe if the layers are.
+ *
+ * <p>The layers' bounds divide the keys into stretches. A read looks only at the layers that cover
+ * its stretch and hold its table, down to the first that clears the table.
+ */
+public final class LayerStack implements Rows {
+  private final List<Layer> layers;
+  private final long[] stretches;
+
+  /** By table and stretch, newest first. */
+  private final Layer[][][] columns = new Layer[Table.MAX_TABLES][][];
+
+  private final List<Table> tables;
+
+  public LayerStack(List<? extends Layer> oldestFirst) {
+    layers = List.copyOf(oldestFirst);
+    LongSortedSet starts = new LongAVLTreeSet(new long[] {0});
+    for (Layer layer : layers) {
+      starts.add(layer.firstKey());
+      starts.add((layer.lastKey() + 1) & Long.MAX_VALUE);
+    }
+    stretches = starts.toLongArray();
+    tables = layers.stream().flatMap(layer -> layer.tables().stream()).distinct().sorted(Comparator.comparingInt(Table::id)).toList();
+    for (Table table : tables) {
+      if (columns[table.id()] != null) {
+        throw new IllegalStateException("two tables have the id " + table.id() + ": " + tables);
+      }
+      columns[table.id()] = columns(table);
+    }
+  }
+
+  private Layer[][] columns(Table table) {
+    long bit = 1L << table.id();
+    List<Layer> relevant = layers.stream().filter(layer -> layer.tables().contains(table) || (layer.cleared() & bit) != 0).toList();
+    Layer[][] byStretch = new Layer[stretches.length][];
+    for (int stretch = 0; stretch < stretches.length; stretch++) {
+      List<Layer> column = new ArrayList<>();
+      for (Layer layer : relevant) {
+        if (layer.firstKey() <= stretches[stretch] && stretches[stretch] <= layer.lastKey()) {
+          if ((layer.cleared() & bit) != 0) {
+            column.clear();
+          }
+          column.add(0, layer);
+        }
+      }
+      byStretch[stretch] = column.toArray(new Layer[0]);
+    }
+    return byStretch;
+  }
+
+  /** The tables that some layer has rows of, in the order of their ids. */
+  public List<Table> tables() {
+    return tables;
+  }
+
+  /** The layers that a read of this key may have to ask, newest first. */
+  public List<Layer> column(Table table, long key) {
+    Layer[][] byStretch = columns[table.id()];
+    return byStretch == null ? List.of() : List.of(byStretch[stretchOf(key)]);
+  }
+
+  @Override
+  public byte[] get(Table table, long key) {
+    Layer[][] byStretch = columns[table.id()];
+    if (byStretch == null || key < 0) {
+      return null;
+    }
+    for (Layer layer : byStretch[stretchOf(key)]) {
+      byte[] row = layer.get(table.id(), key);
+      if (row != null) {
+        return Layer.isTombstone(row) ? null : row;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void scan(Table table, long first, long last, Visitor visitor) {
+    visit(cursor(table, first, last, true), visitor);
+  }
+
+  /** Shows the visitor the rows that are not tombstones, for as long as it wants more. */
+  public static void visit(RowCursor cursor, Visitor visitor) {
+    while (cursor.next()) {
+      byte[] row = cursor.row();
+      if (!Layer.isTombstone(row) && !visitor.visit(cursor.key(), row)) {
+        return;
+      }
+    }
+  }
+
+  public RowCursor cursor(Table table, long first, long last, boolean withTombstones) {
+    return new Cursor(table, Math.max(0, first), last, withTombstones);
+  }
+
+  /**
+   * Writes one segment that can stand for these layers in a range which each covers wholly or not
+   * at all. Scratch tables are left out.
+   *
+   * @param bottom whether nothing lies beneath, so that deletions need not be remembered
+   */
+  public void mergeInto(SegmentWriter writer, long first, long last, boolean bottom) throws IOException {
+    for (Layer layer : layers) {
+      if (!bottom && layer.firstKey() <= first && last <= layer.lastKey()) {
+        writer.clear(layer.cleared());
+      }
+    }
+    for (Table table : tables) {
+      if (table.kind() != Table.Kind.SCRATCH) {
+        writer.write(table, cursor(table, first, last, !bottom));
+      }
+    }
+  }
+
+  private int stretchOf(long key) {
+    int found = Arrays.binarySearch(stretches, key);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Merges one stretch after another. */
+  private final class Cursor implements RowCursor {
+    private final Table table;
+    private final long last;
+    private final boolean withTombstones;
+    private RowCursor merged = new MergedCursor(List.of());
+    private long reached;
+    private byte[] row;
+
+    Cursor(Table table, long first, long last, boolean withTombstones) {
+      this.table = table;
+      this.last = last;
+      this.withTombstones = withTombstones;
+      this.reached = first - 1;
+    }
+
+    @Override
+    public boolean next() {
+      do {
+        while (!merged.next()) {
+          if (reached >= last) {
+            return false;
+          }
+          enter(reached + 1);
+        }
+        row = merged.row();
+      } while (!withTombstones && Layer.isTombstone(row));
+      return true;
+    }
+
+    private void enter(long from) {
+      int following = stretchOf(from) + 1;
+      reached = following == stretches.length ? last : Math.min(last, stretches[following] - 1);
+      List<RowCursor> cursors = new ArrayList<>();
+      for (Layer layer : column(table, from)) {
+        cursors.add(layer.cursor(table.id(), from, reached));
+      }
+      merged = new MergedCursor(cursors);
+    }
+
+    @Override
+    public long key() {
+      return merged.key();
+    }
+
+    @Override
+    public byte[] row() {
+      return row;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package coref.store.segment;
+
+import coref.store.Blobs;
+import coref.store.Segment;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of one segment's file, mapped. It is fetched if it is missing or found corrupt.
+ * Copies are never fsynced: one that a power cut has spoiled fails its checksum.
+ */
+final class LocalCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
+
+  private final Segment segment;
+  private final Path file;
+  private final Blobs blobs;
+
+  /** Corrupt mappings too, since another thread may be in the middle of one. */
+  private final List<SegmentReader> mapped = new ArrayList<>();
+
+  private volatile SegmentReader reader;
+
+  LocalCopy(Segment segment, Path file, Blobs blobs) {
+    this.segment = segment;
+    this.file = file;
+    this.blobs = blobs;
+  }
+
+  void open() throws IOException {
+    if (reader == null) {
+      replace(null);
+    }
+  }
+
+  SegmentReader reader() {
+    return reader;
+  }
+
+  /** An intact reader in place of one that failed. */
+  SegmentReader repair(SegmentReader corrupt, Throwable failure) {
+    LOG.warn("{} is corrupt: {}", file, failure.getMessage());
+    try {
+      replace(corrupt);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return reader;
+  }
+
+  private synchronized void replace(SegmentReader old) throws IOException {
+    if (reader != old) {
+      return;
+    }
+    SegmentReader fresh = mapIfIntact(file);
+    if (fresh == null) {
+      Path fetched = SegmentFolder.temporaryBeside(file);
+      try {
+        blobs.fetch(segment.blob(), fetched);
+        fresh = mapIfIntact(fetched);
+        if (fresh == null) {
+          throw new IOException("blob " + segment.blob() + " is not the segment that its snapshot names: restore it from a backup");
+        }
+        Files.move(fetched, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(fetched);
+      }
+    }
+    mapped.add(fresh);
+    reader = fresh;
+  }
+
+  private SegmentReader mapIfIntact(Path path) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      CRC32C crc = new CRC32C();
+      byte[] buffer = new byte[64 << 10];
+      long length = 0;
+      for (int read; (read = in.read(buffer)) >= 0; length += read) {
+        crc.update(buffer, 0, read);
+      }
+      if (length == segment.bytes() && (int) crc.getValue() == segment.checksum()) {
+        return SegmentReader.map(path);
+      }
+      LOG.warn("{} fails its checksum", path);
+      return null;
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  /** Nobody may be reading, now or later. */
+  synchronized void unmap() {
+    mapped.forEach(SegmentReader::unmap);
+    mapped.clear();
+  }
+}

@@ -1,0 +1,71 @@
+package coref.store.segment;
+
+import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes a segment, table by table. The same rows give the same bytes.
+ *
+ * <pre>
+ * segment  = magic version table* contents contents-length contents-checksum
+ * table    = (block check)* padding index filter
+ * contents = cleared-tables count header*
+ * </pre>
+ *
+ * docs/storage-format.md has the details.
+ */
+public final class SegmentWriter {
+  /** "corefseg". */
+  static final long MAGIC = 0x6765_7366_6572_6F63L;
+
+  static final int VERSION = 1;
+
+  private final Output out;
+  private final boolean compressText;
+  private final List<TableHeader> headers = new ArrayList<>();
+  private long cleared;
+
+  /** Text is not worth compressing in a segment that lives for one epoch only. */
+  public SegmentWriter(OutputStream stream, boolean compressText) throws IOException {
+    this.out = new Output(stream);
+    this.compressText = compressText;
+    out.next().fixed64(MAGIC).fixed32(VERSION);
+  }
+
+  /** Writes all of a table's rows and tombstones. */
+  public void write(Table table, RowCursor rows) throws IOException {
+    boolean compressed = compressText && table.kind() == Table.Kind.TEXT;
+    try (TableWriter writer = new TableWriter(out, table, compressed)) {
+      while (rows.next()) {
+        writer.add(rows.key(), rows.row());
+      }
+      if (!writer.isEmpty()) {
+        headers.add(writer.finish());
+      }
+    }
+  }
+
+  /** Hides the older layers' rows of these tables: one bit for each. */
+  public void clear(long tables) {
+    cleared |= tables;
+  }
+
+  /** Whether the segment changes nothing so far. */
+  public boolean isEmpty() {
+    return headers.isEmpty() && cleared == 0;
+  }
+
+  /** Ends the segment, and returns the checksum of all its bytes. The stream stays open. */
+  public int finish() throws IOException {
+    ByteWriter contents = new ByteWriter().fixed64(cleared).varint(headers.size());
+    headers.forEach(header -> header.writeTo(contents));
+    byte[] bytes = contents.toBytes();
+    out.write(bytes);
+    out.next().fixed32(bytes.length).fixed32(Block.crc(bytes));
+    return out.finish();
+  }
+}

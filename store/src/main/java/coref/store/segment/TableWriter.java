@@ -1,0 +1,115 @@
+package coref.store.segment;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes one table of a segment: its blocks, then their index, then the filter. */
+final class TableWriter implements AutoCloseable {
+  private static final int PLAIN_BLOCK_BYTES = 512;
+  private static final int COMPRESSED_BLOCK_BYTES = 2048;
+
+  /** A full block, and its last key. */
+  private record Sealed(byte[] bytes, long last) {}
+
+  private final Output out;
+  private final Table table;
+  private final boolean compressed;
+  private final long start;
+  private final LongArrayList keys = new LongArrayList();
+  private final LongArrayList index = new LongArrayList();
+  private final ByteWriter block = new ByteWriter();
+
+  /** The first blocks of a compressed table wait here until there are enough for a dictionary. */
+  private final List<Sealed> waiting = new ArrayList<>();
+
+  private final ByteWriter sample = new ByteWriter();
+  private byte[] dictionary = new byte[0];
+  private ZstdCompressCtx compressor;
+  private long last;
+
+  TableWriter(Output out, Table table, boolean compressed) {
+    this.out = out;
+    this.table = table;
+    this.compressed = compressed;
+    this.start = out.position();
+  }
+
+  void add(long key, byte[] row) throws IOException {
+    if (keys.isEmpty()) {
+      last = key - 1;
+      index.add(last);
+      index.add(start);
+    }
+    if (key < 0 || key <= last) {
+      throw new IllegalArgumentException("key " + key + " follows " + last + " in " + table.name() + "; expected non-negative keys in ascending order");
+    }
+    // A large row gets a block of its own, so that reading its neighbours does not copy it.
+    int limit = compressed ? COMPRESSED_BLOCK_BYTES : PLAIN_BLOCK_BYTES;
+    if (block.size() > 0 && block.size() + row.length > limit) {
+      seal();
+    }
+    Block.append(block, key - last, row);
+    keys.add(key);
+    last = key;
+  }
+
+  boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  TableHeader finish() throws IOException {
+    seal();
+    writeWaiting();
+    out.align(TableHeader.INDEX_ENTRY_BYTES);
+    long indexStart = out.position();
+    for (int i = 0; i < index.size(); i++) {
+      out.next().fixed64(index.getLong(i));
+    }
+    int[] filter = KeyFilter.build(keys);
+    for (int word : filter) {
+      out.next().fixed32(word);
+    }
+    return new TableHeader(table, keys.getLong(0), last, start, indexStart, index.size() / 2 - 1, filter.length / KeyFilter.LINE_WORDS, dictionary);
+  }
+
+  private void seal() throws IOException {
+    byte[] bytes = block.toBytes();
+    block.clear();
+    waiting.add(new Sealed(bytes, last));
+    if (compressed && compressor == null) {
+      sample.raw(bytes, 0, Math.min(bytes.length, TextCodec.DICTIONARY_BYTES));
+      if (sample.size() < TextCodec.DICTIONARY_BYTES) {
+        return;
+      }
+    }
+    writeWaiting();
+  }
+
+  private void writeWaiting() throws IOException {
+    if (compressed && compressor == null) {
+      dictionary = TextCodec.dictionary(sample.toBytes());
+      compressor = TextCodec.compressor(dictionary);
+    }
+    for (Sealed sealed : waiting) {
+      byte[] stored = compressed ? compressor.compress(sealed.bytes) : sealed.bytes;
+      int check = Block.check(stored, out.position(), index.getLong(index.size() - 2), sealed.last);
+      out.write(stored);
+      out.next().fixed32(check);
+      index.add(sealed.last);
+      index.add(out.position());
+    }
+    waiting.clear();
+  }
+
+  @Override
+  public void close() {
+    if (compressor != null) {
+      compressor.close();
+    }
+  }
+}
