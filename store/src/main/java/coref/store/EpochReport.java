@@ -42,8 +42,13 @@ public record EpochReport(
         sum += taskNanos[shard];
         slowest = taskNanos[shard] > taskNanos[slowest] ? shard : slowest;
       }
-      return new StageReport(name, NANOSECONDS.toMillis(wallNanos), NANOSECONDS.toMillis(sum),
-          NANOSECONDS.toMillis(taskNanos[slowest]), slowest, bytesSent);
+      return new StageReport(
+          name,
+          NANOSECONDS.toMillis(wallNanos),
+          NANOSECONDS.toMillis(sum),
+          NANOSECONDS.toMillis(taskNanos[slowest]),
+          slowest,
+          bytesSent);
     }
   }
 }

@@ -40,10 +40,22 @@ public record Manifest(
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** All but the segments, which are too many for JSON. */
-  private record Head(long epoch, long publishedAt, Cut cut, Resolution resolution, long refitRequests, EpochReport report) {}
+  private record Head(
+      long epoch,
+      long publishedAt,
+      Cut cut,
+      Resolution resolution,
+      long refitRequests,
+      EpochReport report) {}
 
   /** A snapshot before which nobody has asked for a refit. */
-  public Manifest(long epoch, long publishedAt, Cut cut, Resolution resolution, List<List<Segment>> segments, EpochReport report) {
+  public Manifest(
+      long epoch,
+      long publishedAt,
+      Cut cut,
+      Resolution resolution,
+      List<List<Segment>> segments,
+      EpochReport report) {
     this(epoch, publishedAt, cut, resolution, 0, segments, report);
   }
 
@@ -79,13 +91,21 @@ public record Manifest(
     }
     long version = in.varint();
     if (version != VERSION) {
-      throw new IOException("the manifest has version " + version + "; this build reads " + VERSION + ". Upgrade it");
+      throw new IOException(
+          "the manifest has version " + version + "; this build reads " + VERSION + ". Upgrade it");
     }
     Head head = JSON.readValue(in.bytes(), Head.class);
     List<List<Segment>> segments = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       segments.add(Segment.read(in));
     }
-    return new Manifest(head.epoch, head.publishedAt, head.cut, head.resolution, head.refitRequests, List.copyOf(segments), head.report);
+    return new Manifest(
+        head.epoch,
+        head.publishedAt,
+        head.cut,
+        head.resolution,
+        head.refitRequests,
+        List.copyOf(segments),
+        head.report);
   }
 }

@@ -41,7 +41,13 @@ public record Segment(long blob, long bytes, int checksum, long firstKey, long l
     long blob = 0;
     for (int left = in.count(); left > 0; left--) {
       blob += in.signed();
-      stack.add(new Segment(blob, in.varint(), in.fixed32(), Long.reverse(in.varint()), Long.reverse(in.varint()) - 1));
+      stack.add(
+          new Segment(
+              blob,
+              in.varint(),
+              in.fixed32(),
+              Long.reverse(in.varint()),
+              Long.reverse(in.varint()) - 1));
     }
     return List.copyOf(stack);
   }

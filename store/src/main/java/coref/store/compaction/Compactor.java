@@ -61,16 +61,21 @@ public final class Compactor {
    *
    * @param layers one for each of the segments
    */
-  public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes) throws IOException {
+  public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes)
+      throws IOException {
     int old = segments.size();
-    while (old > 0 && segments.get(old - 1).bytes() < limits.youngBytes && whole.isCoveredBy(layers.get(old - 1))) {
+    while (old > 0
+        && segments.get(old - 1).bytes() < limits.youngBytes
+        && whole.isCoveredBy(layers.get(old - 1))) {
       old--;
     }
     long writtenBytes = writes.stream().mapToLong(whole::bytesOf).sum();
     int kept = segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
-    List<Segment> delta = writeDelta(Stream.concat(layers.stream().skip(kept), writes.stream()).toList(), kept == 0);
+    List<Segment> delta =
+        writeDelta(Stream.concat(layers.stream().skip(kept), writes.stream()).toList(), kept == 0);
 
-    List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), BUDGET_IN_DELTAS * bytes(delta));
+    List<Merge> merges =
+        plan(segments.subList(0, old), layers.subList(0, old), BUDGET_IN_DELTAS * bytes(delta));
     List<Segment> merged = new ArrayList<>();
     for (Merge merge : merges) {
       LayerStack inputs = new LayerStack(merge.inputs().stream().map(layers::get).toList());
@@ -127,8 +132,13 @@ public final class Compactor {
     return chosen;
   }
 
-  private Optional<Segment> write(LayerStack inputs, Slice slice, boolean bottom) throws IOException {
-    return folder.write(epoch, slice.first(), slice.last(), writer -> inputs.mergeInto(writer, slice.first(), slice.last(), bottom));
+  private Optional<Segment> write(LayerStack inputs, Slice slice, boolean bottom)
+      throws IOException {
+    return folder.write(
+        epoch,
+        slice.first(),
+        slice.last(),
+        writer -> inputs.mergeInto(writer, slice.first(), slice.last(), bottom));
   }
 
   /** What the merges leave of the segment at this place in the stack. */
@@ -137,7 +147,10 @@ public final class Compactor {
     for (Merge merge : merges) {
       if (merge.inputs().contains(place)) {
         Slice gone = merge.slice();
-        left = left.stream().flatMap(piece -> piece.without(gone.first(), gone.last()).stream()).toList();
+        left =
+            left.stream()
+                .flatMap(piece -> piece.without(gone.first(), gone.last()).stream())
+                .toList();
       }
     }
     return left;
@@ -145,6 +158,11 @@ public final class Compactor {
 
   /** The size of the files, each counted once. */
   private static long bytes(List<Segment> segments) {
-    return segments.stream().collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max)).values().stream().mapToLong(Long::longValue).sum();
+    return segments.stream()
+        .collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max))
+        .values()
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 }

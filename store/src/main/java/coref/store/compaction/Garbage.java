@@ -40,12 +40,18 @@ final class Garbage {
       return stored;
     }
     double share = Math.min(1, (double) SAMPLE_BYTES * column.size() / stored);
-    long last = slice.first() + Math.min(slice.last() - slice.first(), (long) (share * (slice.last() - slice.first())));
+    long last =
+        slice.first()
+            + Math.min(
+                slice.last() - slice.first(), (long) (share * (slice.last() - slice.first())));
     long sampled = 0;
     for (Layer layer : column) {
       sampled += weigh(layer.cursor(table.id(), slice.first(), last));
     }
-    double kept = sampled == 0 ? 1 : (double) weigh(stack.cursor(table, slice.first(), last, false)) / sampled;
+    double kept =
+        sampled == 0
+            ? 1
+            : (double) weigh(stack.cursor(table, slice.first(), last, false)) / sampled;
     // One busy row can spoil a sample. The floor keeps it from having the slice merged for ever.
     return Math.max(oldest, (long) (stored * kept));
   }

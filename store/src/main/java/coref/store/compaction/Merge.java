@@ -38,8 +38,13 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
   static List<Merge> due(List<Layer> layers, List<Slice> slices, boolean full, long fileBytes) {
     List<Merge> merges = new ArrayList<>();
     for (Slice slice : slices) {
-      List<Integer> column = IntStream.range(0, layers.size()).filter(i -> slice.isCoveredBy(layers.get(i))).boxed().toList();
-      long[] sizes = column.stream().mapToLong(i -> Math.max(1, slice.bytesOf(layers.get(i)))).toArray();
+      List<Integer> column =
+          IntStream.range(0, layers.size())
+              .filter(i -> slice.isCoveredBy(layers.get(i)))
+              .boxed()
+              .toList();
+      long[] sizes =
+          column.stream().mapToLong(i -> Math.max(1, slice.bytesOf(layers.get(i)))).toArray();
       int from = full ? 0 : column.size() - tier(sizes);
       if (column.size() - from >= (full ? 1 : 2)) {
         long bytes = IntStream.range(from, sizes.length).mapToLong(i -> sizes[i]).sum();
@@ -52,15 +57,22 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
         }
       }
     }
-    merges.sort(Comparator.comparingInt(merge -> full ? merge.inputs.get(0) : -merge.inputs.size()));
+    merges.sort(
+        Comparator.comparingInt(merge -> full ? merge.inputs.get(0) : -merge.inputs.size()));
     return merges;
   }
 
   private boolean canJoin(Merge next, long fileBytes) {
-    return slice.last() + 1 == next.slice.first() && inputs.equals(next.inputs) && bytes + next.bytes <= fileBytes;
+    return slice.last() + 1 == next.slice.first()
+        && inputs.equals(next.inputs)
+        && bytes + next.bytes <= fileBytes;
   }
 
   private Merge join(Merge next) {
-    return new Merge(new Slice(slice.first(), next.slice.last()), inputs, bottom && next.bottom, bytes + next.bytes);
+    return new Merge(
+        new Slice(slice.first(), next.slice.last()),
+        inputs,
+        bottom && next.bottom,
+        bytes + next.bytes);
   }
 }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * thread of its own, so that epochs do not wait for it.
  *
  * <p>Let L be any snapshot that was published. A later one consists of L's blobs and of blobs
- * written for epochs after L. So a blob written for L or earlier, which no retained snapshot up to L
- * names, is garbage for good. That stays true however stale L is, and so a deposed distributor, a
+ * written for epochs after L. So a blob written for L or earlier, which no retained snapshot up to
+ * L names, is garbage for good. That stays true however stale L is, and so a deposed distributor, a
  * duplicate task or a publish with an unknown outcome can do no harm here.
  */
 final class Collector implements AutoCloseable {
@@ -75,7 +75,9 @@ final class Collector implements AutoCloseable {
   }
 
   private void repeat() {
-    long interval = Math.max(SHORTEST_INTERVAL.toNanos(), Math.min(LONGEST_INTERVAL.toNanos(), retentionNanos / 4));
+    long interval =
+        Math.max(
+            SHORTEST_INTERVAL.toNanos(), Math.min(LONGEST_INTERVAL.toNanos(), retentionNanos / 4));
     try {
       while (!closed) {
         NANOSECONDS.sleep(interval);
@@ -128,7 +130,8 @@ final class Collector implements AutoCloseable {
     // A rival may have retired even `latest`, whose blobs live on in snapshots not seen here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
-      Manifest manifest = epoch == latest.epoch() ? latest : storage.pointer().at(epoch).orElse(null);
+      Manifest manifest =
+          epoch == latest.epoch() ? latest : storage.pointer().at(epoch).orElse(null);
       if (manifest == null) {
         throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
       }
@@ -144,8 +147,13 @@ final class Collector implements AutoCloseable {
 
   private void index(Manifest manifest) {
     long epoch = manifest.epoch();
-    manifest.segments().forEach(stack -> stack.forEach(segment -> lastNamed.put(segment.blob(), epoch)));
-    manifest.resolution().modelAddresses().forEach(address -> lastNamed.put(StoredModels.blobOf(address), epoch));
+    manifest
+        .segments()
+        .forEach(stack -> stack.forEach(segment -> lastNamed.put(segment.blob(), epoch)));
+    manifest
+        .resolution()
+        .modelAddresses()
+        .forEach(address -> lastNamed.put(StoredModels.blobOf(address), epoch));
     indexed = epoch;
   }
 

@@ -37,7 +37,8 @@ public final class EpochLoop implements AutoCloseable {
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
    */
   public record Settings(Duration retention, Duration idlePoll) {
-    public static final Settings DEFAULT = new Settings(Duration.ofMinutes(10), Duration.ofMillis(250));
+    public static final Settings DEFAULT =
+        new Settings(Duration.ofMinutes(10), Duration.ofMillis(250));
   }
 
   private final Storage storage;
@@ -97,18 +98,27 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /** Publishes one epoch, unless there is nothing to do. */
-  private boolean advance(Collector collector) throws IOException, DeposedException, InterruptedException {
+  private boolean advance(Collector collector)
+      throws IOException, DeposedException, InterruptedException {
     Manifest base = storage.pointer().latest();
     collector.saw(base);
     Cut cut = storage.log().cut(base.cut());
     long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
-    if (LogSource.between(base.cut(), cut).isEmpty() && base.resolution().settled() && refitRequests == base.refitRequests()) {
+    if (LogSource.between(base.cut(), cut).isEmpty()
+        && base.resolution().settled()
+        && refitRequests == base.refitRequests()) {
       return false;
     }
     Manifest next = builder.build(base, cut, refitRequests);
     loader.load(next);
     publish(next);
-    LOG.info("epoch {}: {} mentions taken up in {} ms; {} mentions in {} entities", next.epoch(), cut.mentionsSince(base.cut()), next.report().millis(), next.resolution().mentions(), next.resolution().entities());
+    LOG.info(
+        "epoch {}: {} mentions taken up in {} ms; {} mentions in {} entities",
+        next.epoch(),
+        cut.mentionsSince(base.cut()),
+        next.report().millis(),
+        next.resolution().mentions(),
+        next.resolution().entities());
     return true;
   }
 

@@ -33,7 +33,11 @@ final class EpochShard implements Shard {
     this.firstKey = task.sharding().firstKey(task.shard());
     this.lastKey = task.sharding().lastKey(task.shard());
     this.published = published;
-    this.written = earlier.stream().filter(writes -> !writes.isEmpty()).<Layer>map(writes -> SegmentReader.of(writes.bytes())).toList();
+    this.written =
+        earlier.stream()
+            .filter(writes -> !writes.isEmpty())
+            .<Layer>map(writes -> SegmentReader.of(writes.bytes()))
+            .toList();
     this.beneath = new LayerStack(Stream.concat(published.stream(), written.stream()).toList());
   }
 
@@ -86,7 +90,14 @@ final class EpochShard implements Shard {
   @Override
   public void put(Table table, long key, byte[] row) {
     if (key < firstKey || key > lastKey) {
-      throw new IllegalArgumentException("key " + key + " of " + table.name() + " is not on shard " + index() + ": send it to its shard");
+      throw new IllegalArgumentException(
+          "key "
+              + key
+              + " of "
+              + table.name()
+              + " is not on shard "
+              + index()
+              + ": send it to its shard");
     }
     if (buffers[table.id()] == null) {
       buffers[table.id()] = new TableBuffer(table);

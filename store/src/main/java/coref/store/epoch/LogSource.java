@@ -4,11 +4,11 @@ import coref.inference.rounds.Source;
 import coref.model.Mention;
 import coref.store.Cut;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.io.Serializable;
 
 /** The mentions between two cuts of the ingest log, shared out by entries. */
 record LogSource(List<Stretch> stretches) implements Source {
@@ -25,14 +25,16 @@ record LogSource(List<Stretch> stretches) implements Source {
 
   static LogSource between(Cut previous, Cut cut) {
     List<Stretch> stretches = new ArrayList<>();
-    cut.streams().forEach((stream, to) -> {
-      Cut.Position from = previous.of(stream);
-      if (to.entries() > from.entries()) {
-        // At least one, so that a stretch is read whatever the log has counted.
-        long mentions = Math.max(1, to.mentions() - from.mentions());
-        stretches.add(new Stretch(stream, from.entries(), to.entries(), mentions));
-      }
-    });
+    cut.streams()
+        .forEach(
+            (stream, to) -> {
+              Cut.Position from = previous.of(stream);
+              if (to.entries() > from.entries()) {
+                // At least one, so that a stretch is read whatever the log has counted.
+                long mentions = Math.max(1, to.mentions() - from.mentions());
+                stretches.add(new Stretch(stream, from.entries(), to.entries(), mentions));
+              }
+            });
     return new LogSource(stretches);
   }
 
@@ -49,7 +51,10 @@ record LogSource(List<Stretch> stretches) implements Source {
       long end = stretch.entryAfter(total * (part + 1) / parts - before);
       if (first < end) {
         try {
-          Site.current().storage().log().read(stretch.stream, first, end, batch -> batch.forEach(consumer));
+          Site.current()
+              .storage()
+              .log()
+              .read(stretch.stream, first, end, batch -> batch.forEach(consumer));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

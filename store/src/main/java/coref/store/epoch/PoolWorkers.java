@@ -24,11 +24,14 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
 
   public PoolWorkers(Site site, int threads) {
     this.site = site;
-    this.pool = Executors.newFixedThreadPool(threads, task -> {
-      Thread thread = new Thread(task, "worker");
-      thread.setDaemon(true);
-      return thread;
-    });
+    this.pool =
+        Executors.newFixedThreadPool(
+            threads,
+            task -> {
+              Thread thread = new Thread(task, "worker");
+              thread.setDaemon(true);
+              return thread;
+            });
   }
 
   @Override
@@ -36,7 +39,9 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
     return new Attempt(base);
   }
 
-  /** Waits a little for the running tasks, so that none writes to a folder that is being given up. */
+  /**
+   * Waits a little for the running tasks, so that none writes to a folder that is being given up.
+   */
   @Override
   public void close() {
     pool.shutdownNow();
@@ -58,7 +63,9 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
     }
   }
 
@@ -87,11 +94,12 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
         ShardTask task = new ShardTask(stage, sharding(), shard, base.segments().get(shard));
         List<Writes> earlier = writes.get(shard);
         List<Packet> received = mail.get(shard);
-        tasks.add(() -> {
-          ShardTask.Result result = task.run(site, earlier, received);
-          received.clear();
-          return result;
-        });
+        tasks.add(
+            () -> {
+              ShardTask.Result result = task.run(site, earlier, received);
+              received.clear();
+              return result;
+            });
       }
       List<ShardTask.Result> results = runAll(tasks);
 

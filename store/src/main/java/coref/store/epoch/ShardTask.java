@@ -17,7 +17,8 @@ import java.util.List;
  *
  * @param base the shard's segments in the snapshot that the epoch began from
  */
-public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base) implements Serializable {
+public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base)
+    implements Serializable {
 
   /** What the stage wrote, sent and counted, and how long that took. */
   public record Result(Writes writes, List<Packet> packets, Tally tally, long nanos) {}
@@ -33,11 +34,13 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     try (ShardView view = site.segments().open(base)) {
       EpochShard rows = new EpochShard(this, view.layers(), earlier);
       Tally tally = new Tally();
-      List<Packet> sent = site.host(() -> {
-        Mail mail = new Mail(shard, sharding, received);
-        stage.run(rows, mail, tally);
-        return mail.close();
-      });
+      List<Packet> sent =
+          site.host(
+              () -> {
+                Mail mail = new Mail(shard, sharding, received);
+                stage.run(rows, mail, tally);
+                return mail.close();
+              });
       return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -75,7 +75,8 @@ public final class StoredModels implements Models {
       blobs.fetch(blobOf(address), file);
       Model model = Model.fromBytes(Files.readAllBytes(file));
       if (!address.endsWith(":" + model.version())) {
-        throw new IOException("model " + address + " has the version " + model.version() + ": its blob is corrupt");
+        throw new IOException(
+            "model " + address + " has the version " + model.version() + ": its blob is corrupt");
       }
       return model;
     } finally {

@@ -23,7 +23,8 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     EpochShard rows = (EpochShard) shard;
-    Compactor compactor = new Compactor(Site.current().segments(), epoch, limits, shard.sharding(), shard.index());
+    Compactor compactor =
+        new Compactor(Site.current().segments(), epoch, limits, shard.sharding(), shard.index());
     try {
       Compactor.Result result = compactor.add(rows.segments(), rows.published(), rows.written());
       tally.add(DELTA_BYTES, result.deltaBytes());

@@ -19,7 +19,10 @@ final class Block {
   }
 
   static void append(ByteWriter block, long keyGap, byte[] row) {
-    block.varint(keyGap).varint(Layer.isTombstone(row) ? 0 : row.length + 1L).raw(row, 0, row.length);
+    block
+        .varint(keyGap)
+        .varint(Layer.isTombstone(row) ? 0 : row.length + 1L)
+        .raw(row, 0, row.length);
   }
 
   /** Covers what the index says of the block too, so that the index needs no check of its own. */

@@ -38,7 +38,8 @@ final class Bytes {
       for (int i = 0; i < windows.length; i++) {
         long start = (long) i << WINDOW_BITS;
         long size = Math.min(length - start, Integer.MAX_VALUE);
-        windows[i] = channel.map(FileChannel.MapMode.READ_ONLY, start, size).order(ByteOrder.LITTLE_ENDIAN);
+        windows[i] =
+            channel.map(FileChannel.MapMode.READ_ONLY, start, size).order(ByteOrder.LITTLE_ENDIAN);
       }
       return new Bytes(windows, length);
     }
@@ -59,7 +60,8 @@ final class Bytes {
   /** A copy in the heap, which cannot change between being checked and being used. */
   byte[] copy(long from, long count) {
     if (from < 0 || count < 0 || count > IN_WINDOW || from > length - count) {
-      throw new CorruptSegmentException(count + " bytes at " + from + " are not in a file of " + length);
+      throw new CorruptSegmentException(
+          count + " bytes at " + from + " are not in a file of " + length);
     }
     byte[] copy = new byte[(int) count];
     windows[(int) (from >>> WINDOW_BITS)].get((int) from & IN_WINDOW, copy);

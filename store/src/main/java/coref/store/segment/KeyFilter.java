@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 /**
  * Says that a table lacks a key, 99 times in 100, from one cache line.
  *
- * <p>It is a split block Bloom filter (Putze, Sanders and Singler, 2007): a key sets one bit in each
- * of the seven words of its line. The eighth word is a check of the other seven, because a damaged
- * line would otherwise hide a row and let an older one show through.
+ * <p>It is a split block Bloom filter (Putze, Sanders and Singler, 2007): a key sets one bit in
+ * each of the seven words of its line. The eighth word is a check of the other seven, because a
+ * damaged line would otherwise hide a row and let an older one show through.
  */
 record KeyFilter(Bytes bytes, long start, int lines) {
   static final int LINE_WORDS = 8;

@@ -3,7 +3,9 @@ package coref.store.segment;
 import coref.inference.stage.Table;
 import java.util.List;
 
-/** Changes to a shard's tables, which hide what older layers say: a segment, or a stage's writes. */
+/**
+ * Changes to a shard's tables, which hide what older layers say: a segment, or a stage's writes.
+ */
 public interface Layer {
   /** Stands for a deleted row. It is told from an empty row by {@link #isTombstone}. */
   @SuppressWarnings("MutablePublicArray")

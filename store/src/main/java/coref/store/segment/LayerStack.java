@@ -33,7 +33,12 @@ public final class LayerStack implements Rows {
       starts.add((layer.lastKey() + 1) & Long.MAX_VALUE);
     }
     stretches = starts.toLongArray();
-    tables = layers.stream().flatMap(layer -> layer.tables().stream()).distinct().sorted(Comparator.comparingInt(Table::id)).toList();
+    tables =
+        layers.stream()
+            .flatMap(layer -> layer.tables().stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(Table::id))
+            .toList();
     for (Table table : tables) {
       if (columns[table.id()] != null) {
         throw new IllegalStateException("two tables have the id " + table.id() + ": " + tables);
@@ -44,7 +49,10 @@ public final class LayerStack implements Rows {
 
   private Layer[][] columns(Table table) {
     long bit = 1L << table.id();
-    List<Layer> relevant = layers.stream().filter(layer -> layer.tables().contains(table) || (layer.cleared() & bit) != 0).toList();
+    List<Layer> relevant =
+        layers.stream()
+            .filter(layer -> layer.tables().contains(table) || (layer.cleared() & bit) != 0)
+            .toList();
     Layer[][] byStretch = new Layer[stretches.length][];
     for (int stretch = 0; stretch < stretches.length; stretch++) {
       List<Layer> column = new ArrayList<>();
@@ -112,7 +120,8 @@ public final class LayerStack implements Rows {
    *
    * @param bottom whether nothing lies beneath, so that deletions need not be remembered
    */
-  public void mergeInto(SegmentWriter writer, long first, long last, boolean bottom) throws IOException {
+  public void mergeInto(SegmentWriter writer, long first, long last, boolean bottom)
+      throws IOException {
     for (Layer layer : layers) {
       if (!bottom && layer.firstKey() <= first && last <= layer.lastKey()) {
         writer.clear(layer.cleared());

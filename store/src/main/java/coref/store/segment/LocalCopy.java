@@ -69,7 +69,10 @@ final class LocalCopy {
         blobs.fetch(segment.blob(), fetched);
         fresh = mapIfIntact(fetched);
         if (fresh == null) {
-          throw new IOException("blob " + segment.blob() + " is not the segment that its snapshot names: restore it from a backup");
+          throw new IOException(
+              "blob "
+                  + segment.blob()
+                  + " is not the segment that its snapshot names: restore it from a backup");
         }
         Files.move(fetched, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {

@@ -1,6 +1,8 @@
 package coref.store.segment;
 
-/** Steps through rows in the order of their keys, tombstones included. It starts before the first. */
+/**
+ * Steps through rows in the order of their keys, tombstones included. It starts before the first.
+ */
 public interface RowCursor {
   /** Moves to the next row, and says whether there is one. */
   boolean next();

@@ -67,11 +67,13 @@ public final class SegmentFolder implements AutoCloseable {
     this.folder = Files.createDirectories(folder);
     this.blobs = blobs;
     this.sweeper = new Sweeper(folder);
-    this.timer = Executors.newSingleThreadScheduledExecutor(task -> {
-      Thread thread = new Thread(task, "segment-sweeper");
-      thread.setDaemon(true);
-      return thread;
-    });
+    this.timer =
+        Executors.newSingleThreadScheduledExecutor(
+            task -> {
+              Thread thread = new Thread(task, "segment-sweeper");
+              thread.setDaemon(true);
+              return thread;
+            });
     timer.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
   }
 
@@ -101,7 +103,8 @@ public final class SegmentFolder implements AutoCloseable {
    *
    * @return nothing if the segment would change nothing
    */
-  public Optional<Segment> write(long epoch, long firstKey, long lastKey, Contents contents) throws IOException {
+  public Optional<Segment> write(long epoch, long firstKey, long lastKey, Contents contents)
+      throws IOException {
     Path file = temporary();
     synchronized (this) {
       writing.add(file);
@@ -116,7 +119,8 @@ public final class SegmentFolder implements AutoCloseable {
         }
         checksum = writer.finish();
       }
-      Segment segment = new Segment(blobs.put(file, epoch), Files.size(file), checksum, firstKey, lastKey);
+      Segment segment =
+          new Segment(blobs.put(file, epoch), Files.size(file), checksum, firstKey, lastKey);
       Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
       return Optional.of(segment);
     } finally {
@@ -137,14 +141,17 @@ public final class SegmentFolder implements AutoCloseable {
   }
 
   Path fileOf(Segment segment) {
-    return folder.resolve(segment.blob() + "-" + Integer.toHexString(segment.checksum()) + ".segment");
+    return folder.resolve(
+        segment.blob() + "-" + Integer.toHexString(segment.checksum()) + ".segment");
   }
 
   private synchronized List<Use> acquire(List<Segment> segments) {
     everOpened = true;
     List<Use> held = new ArrayList<>();
     for (Segment segment : segments) {
-      Use use = uses.computeIfAbsent(fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs)));
+      Use use =
+          uses.computeIfAbsent(
+              fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs)));
       use.views++;
       use.idleSweeps = 0;
       held.add(use);
@@ -160,13 +167,15 @@ public final class SegmentFolder implements AutoCloseable {
   }
 
   private void unmapIdle(int sweeps) {
-    uses.values().removeIf(use -> {
-      boolean idle = use.views == 0 && use.idleSweeps++ >= sweeps;
-      if (idle) {
-        use.copy.unmap();
-      }
-      return idle;
-    });
+    uses.values()
+        .removeIf(
+            use -> {
+              boolean idle = use.views == 0 && use.idleSweeps++ >= sweeps;
+              if (idle) {
+                use.copy.unmap();
+              }
+              return idle;
+            });
   }
 
   void sweep() {

@@ -47,7 +47,8 @@ public final class SegmentReader implements Layer {
     }
     int version = bytes.fixed32(Long.BYTES);
     if (version != SegmentWriter.VERSION) {
-      throw new CorruptSegmentException("its version is " + version + "; this build reads " + SegmentWriter.VERSION);
+      throw new CorruptSegmentException(
+          "its version is " + version + "; this build reads " + SegmentWriter.VERSION);
     }
     long footer = bytes.length() - FOOTER_BYTES;
     int length = bytes.fixed32(footer);
@@ -75,7 +76,9 @@ public final class SegmentReader implements Layer {
 
   @Override
   public RowCursor cursor(int table, long first, long last) {
-    return readers[table] == null ? new MergedCursor(List.of()) : readers[table].cursor(first, last);
+    return readers[table] == null
+        ? new MergedCursor(List.of())
+        : readers[table].cursor(first, last);
   }
 
   @Override

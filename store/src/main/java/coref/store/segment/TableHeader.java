@@ -10,7 +10,15 @@ import coref.model.ByteWriter;
  * @param index the offset of the index, which the filter follows
  * @param dictionary empty unless the blocks are compressed
  */
-record TableHeader(Table table, long firstKey, long lastKey, long start, long index, int blocks, int filterLines, byte[] dictionary) {
+record TableHeader(
+    Table table,
+    long firstKey,
+    long lastKey,
+    long start,
+    long index,
+    int blocks,
+    int filterLines,
+    byte[] dictionary) {
   static final int INDEX_ENTRY_BYTES = 16;
 
   long filter() {
@@ -29,6 +37,14 @@ record TableHeader(Table table, long firstKey, long lastKey, long start, long in
 
   static TableHeader readFrom(ByteReader in) {
     Table table = new Table(in.count(), in.string(), Table.Kind.valueOf(in.string()));
-    return new TableHeader(table, in.varint(), in.varint(), in.varint(), in.varint(), in.count(), in.count(), in.bytes());
+    return new TableHeader(
+        table,
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.count(),
+        in.count(),
+        in.bytes());
   }
 }

@@ -21,7 +21,8 @@ final class TableReader {
     this.header = header;
     this.filter = new KeyFilter(bytes, header.filter(), header.filterLines());
     this.blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
-    this.decompressor = header.dictionary().length == 0 ? null : TextCodec.decompressor(header.dictionary());
+    this.decompressor =
+        header.dictionary().length == 0 ? null : TextCodec.decompressor(header.dictionary());
   }
 
   byte[] get(long key) {
@@ -94,10 +95,12 @@ final class TableReader {
     if (key > before && key <= last && start < end && end <= header.index()) {
       byte[] stored = bytes.copy(start, end - start - Integer.BYTES);
       if (Block.check(stored, start, before, last) == bytes.fixed32(end - Integer.BYTES)) {
-        return new Block(decompressor == null ? stored : TextCodec.decompress(stored, decompressor), before);
+        return new Block(
+            decompressor == null ? stored : TextCodec.decompress(stored, decompressor), before);
       }
     }
-    throw new CorruptSegmentException("block " + block + " of " + header.table().name() + " fails its check");
+    throw new CorruptSegmentException(
+        "block " + block + " of " + header.table().name() + " fails its check");
   }
 
   private long lastKey(int block) {

@@ -46,7 +46,14 @@ final class TableWriter implements AutoCloseable {
       index.add(start);
     }
     if (key < 0 || key <= last) {
-      throw new IllegalArgumentException("key " + key + " follows " + last + " in " + table.name() + "; expected non-negative keys in ascending order");
+      throw new IllegalArgumentException(
+          "key "
+              + key
+              + " follows "
+              + last
+              + " in "
+              + table.name()
+              + "; expected non-negative keys in ascending order");
     }
     // A large row gets a block of its own, so that reading its neighbours does not copy it.
     int limit = compressed ? COMPRESSED_BLOCK_BYTES : PLAIN_BLOCK_BYTES;
@@ -74,7 +81,15 @@ final class TableWriter implements AutoCloseable {
     for (int word : filter) {
       out.next().fixed32(word);
     }
-    return new TableHeader(table, keys.getLong(0), last, start, indexStart, index.size() / 2 - 1, filter.length / KeyFilter.LINE_WORDS, dictionary);
+    return new TableHeader(
+        table,
+        keys.getLong(0),
+        last,
+        start,
+        indexStart,
+        index.size() / 2 - 1,
+        filter.length / KeyFilter.LINE_WORDS,
+        dictionary);
   }
 
   private void seal() throws IOException {

@@ -36,7 +36,8 @@ final class TextCodec {
     byte[] block = new byte[(int) Zstd.getFrameContentSize(stored)];
     long size = Zstd.decompressFastDict(block, 0, stored, 0, stored.length, decompressor);
     if (size != block.length) {
-      throw new CorruptSegmentException("a block of text does not decompress: " + Zstd.getErrorName(size));
+      throw new CorruptSegmentException(
+          "a block of text does not decompress: " + Zstd.getErrorName(size));
     }
     return block;
   }

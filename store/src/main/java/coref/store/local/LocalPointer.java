@@ -1,0 +1,117 @@
+package coref.store.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.store.EpochPointer;
+import coref.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** One file for each retained snapshot. The one with the highest number is the newest. */
+final class LocalPointer implements EpochPointer {
+  private final Path folder;
+  private volatile Manifest latest;
+  private volatile long oldest;
+  private volatile long refitRequests;
+
+  /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
+  LocalPointer(Path folder, int shards, boolean mayBeNew) throws IOException {
+    this.folder = folder;
+    long[] epochs = Durable.numbers(folder, "manifest");
+    if (epochs.length > 0) {
+      // A process that was killed may have renamed a manifest and not synced it.
+      Durable.sync(folder);
+      latest = read(epochs[epochs.length - 1]);
+      // A crash while retiring may have left older ones, beyond a gap.
+      int first = epochs.length - 1;
+      while (first > 0 && epochs[first - 1] == epochs[first] - 1) {
+        first--;
+      }
+      oldest = epochs[first];
+    } else if (mayBeNew) {
+      latest = Manifest.empty(shards, System.currentTimeMillis());
+      Durable.replace(fileOf(0), latest.toBytes());
+    } else {
+      throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
+    }
+    if (Files.exists(refitFile())) {
+      refitRequests = Long.parseLong(Files.readString(refitFile()).strip());
+    }
+  }
+
+  @Override
+  public Manifest latest() {
+    return latest;
+  }
+
+  @Override
+  public Optional<Manifest> at(long epoch) throws IOException {
+    if (epoch < oldest || epoch > latest.epoch()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(read(epoch));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public long oldest() {
+    return oldest;
+  }
+
+  @Override
+  public synchronized void publish(Manifest next) throws IOException, DeposedException {
+    if (next.epoch() != latest.epoch() + 1) {
+      throw new DeposedException(
+          "epoch " + next.epoch() + " does not follow the newest, " + latest.epoch());
+    }
+    Durable.replace(fileOf(next.epoch()), next.toBytes());
+    latest = next;
+  }
+
+  @Override
+  public synchronized void retireBefore(long epoch) throws IOException {
+    long first = Math.max(oldest, Math.min(epoch, latest.epoch()));
+    for (long retained : Durable.numbers(folder, "manifest")) {
+      if (retained < first) {
+        Files.delete(fileOf(retained));
+      }
+    }
+    Durable.sync(folder);
+    oldest = first;
+  }
+
+  @Override
+  public synchronized void requestRefit() throws IOException {
+    long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
+    Durable.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
+    refitRequests = requests;
+  }
+
+  @Override
+  public long refitRequests() {
+    return refitRequests;
+  }
+
+  private Manifest read(long epoch) throws IOException {
+    byte[] bytes = Files.readAllBytes(fileOf(epoch));
+    try {
+      return Manifest.fromBytes(bytes);
+    } catch (IOException e) {
+      throw new IOException(fileOf(epoch) + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private Path fileOf(long epoch) {
+    return folder.resolve(epoch + ".manifest");
+  }
+
+  private Path refitFile() {
+    return folder.resolve("refit-requests");
+  }
+}

@@ -1,0 +1,66 @@
+package coref.store.local;
+
+import coref.store.Blobs;
+import coref.store.EpochPointer;
+import coref.store.IngestLog;
+import coref.store.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Storage in the sub-folders log, blobs and epochs of a folder, for one process at a time. */
+public final class LocalStorage implements Storage {
+  private static final long LOG_FILE_BYTES = 32 << 20;
+
+  private final FolderLock lock;
+  private final LocalPointer pointer;
+  private final LocalBlobs blobs;
+  private final LocalLog log;
+
+  private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
+    this.lock = lock;
+    this.blobs = new LocalBlobs(Durable.createFolder(folder.resolve("blobs")));
+    this.pointer =
+        new LocalPointer(
+            Durable.createFolder(folder.resolve("epochs")), shards, blobs.list().isEmpty());
+    long firstUnused =
+        pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
+    this.log =
+        new LocalLog(Durable.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
+  }
+
+  /**
+   * Opens the folder, recovering from a crash if there was one.
+   *
+   * @param shards how many a new folder gets. An existing one keeps its own number
+   */
+  public static LocalStorage open(Path folder, int shards) throws IOException {
+    FolderLock lock = new FolderLock(Durable.createFolder(folder));
+    try {
+      return new LocalStorage(folder, shards, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public IngestLog log() {
+    return log;
+  }
+
+  @Override
+  public Blobs blobs() {
+    return blobs;
+  }
+
+  @Override
+  public EpochPointer pointer() {
+    return pointer;
+  }
+
+  @Override
+  public void close() {
+    log.close();
+    lock.close();
+  }
+}
