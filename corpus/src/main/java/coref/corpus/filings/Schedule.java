@@ -1,0 +1,49 @@
+package coref.corpus.filings;
+
+import coref.corpus.world.Dice;
+import coref.corpus.world.World;
+import java.util.function.Consumer;
+
+/**
+ * Lays filings over the numbered mentions. Filings differ in length, yet any mention must be found
+ * without those before it. So a day is cut into blocks, and no filing crosses the end of one.
+ */
+public final class Schedule {
+  static final int BLOCK = 40;
+
+  private final Calendar calendar;
+  private final Casting casting;
+  private final Revisions revisions;
+  private final Dice dice;
+
+  /** The shares are those of all mentions that have the hot name, and that name the giant. */
+  public Schedule(long seed, Calendar calendar, double hotNameShare, double giantShare) {
+    double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
+    World world = new World(seed, Casting.circles(ordinary));
+    this.calendar = calendar;
+    casting = new Casting(world, calendar, hotNameShare, giantShare);
+    revisions = new Revisions(world, calendar);
+    dice = new Dice(seed).about("schedule");
+  }
+
+  /** Gives, in order, each filing that has a mention numbered in [from, to). */
+  public void forEach(long from, long to, Consumer<Filing> consumer) {
+    for (long next = from; next < to; ) {
+      int day = calendar.dayOf(next);
+      long block = (next - calendar.start(day)) / BLOCK;
+      long start = calendar.start(day) + block * BLOCK;
+      long end = Math.min(start + BLOCK, calendar.start(day + 1));
+      long place = start + dice.about(start).below(BLOCK);
+      for (next = start; next < Math.min(end, to); ) {
+        Filing filing = next == place ? revisions.filing(day, block, next).orElse(null) : null;
+        if (filing == null) {
+          filing = casting.filing(next).cutTo((next < place ? Math.min(place, end) : end) - next);
+        }
+        next = filing.end();
+        if (next > from) {
+          consumer.accept(filing);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package coref.corpus.world;
+
+/** Someone whom filings can name. */
+public sealed interface Entity permits Person, Company {
+  /** The planted truth: no two entities of a world have the same. */
+  long id();
+
+  Circle circle();
+
+  /** Where the person lives, or the company is registered. */
+  Address address(int date);
+
+  /** The number that the state knows it by. It never changes. */
+  String identifier();
+
+  /** A number that nobody else has. */
+  Phone phone();
+
+  /** An address that nobody else has. */
+  String email();
+}
