@@ -91,14 +91,14 @@ final class Lexicon {
   /** The entries that count {@code uses} more of a name. */
   static void entries(Name name, Mention.Type type, int uses, Filer filer) {
     long nameBits = name.key(type) & ((1L << NAME_BITS) - 1);
-    for (Place place : placesOf(name, type)) {
+    for (Place place : placesOf(name)) {
       List<String> rest = new ArrayList<>(name.words());
       rest.remove(place.omitted);
       filer.file(place.first | nameBits, new Entry(type, uses, new Name(rest).text()));
     }
   }
 
-  private static Set<Place> placesOf(Name name, Mention.Type type) {
+  private static Set<Place> placesOf(Name name) {
     Set<Place> places = new LinkedHashSet<>();
     List<String> words = name.majorWords();
     String first = words.get(0);
@@ -113,11 +113,9 @@ final class Lexicon {
     places.add(byHead(last, first, LETTERS));
     places.add(byTail(last, first, LETTERS));
     for (String middle : words.subList(1, Math.min(words.size() - 1, ANCHOR_WORDS - 1))) {
-      // The surname may come first, and then the last word is the one that people leave out.
+      // The word that people leave out may be the first or the last.
       places.add(byHead(middle, first, LETTERS));
-      if (type == Mention.Type.COMPANY) {
-        places.add(byHead(middle, last, LETTERS));
-      }
+      places.add(byHead(middle, last, LETTERS));
     }
     return places;
   }

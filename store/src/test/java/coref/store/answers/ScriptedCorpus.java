@@ -1,0 +1,168 @@
+package coref.store.answers;
+
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Change;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Members;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.store.Cut;
+import coref.store.EpochReport;
+import coref.store.Manifest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A corpus whose entities the test decides, written as the search would write them. */
+final class ScriptedCorpus implements AutoCloseable {
+  private static final Tables TABLES = Tables.of(0);
+  private static final int PAGE = 37;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Write(Table table, long key, byte[] row) {}
+
+  final Map<String, Mention> mentions = new TreeMap<>();
+  final Map<String, Long> entityOf = new HashMap<>();
+  final Set<Integer> shardsAsked = new HashSet<>();
+  final LocalWorkers workers;
+  int requests;
+
+  private final Map<String, Change> changes = new TreeMap<>();
+  private final List<Write> writes = new ArrayList<>();
+  private Manifest manifest;
+  private long conflicts;
+
+  ScriptedCorpus(int shards) {
+    workers = new LocalWorkers(shards, 1);
+    manifest = Manifest.empty(shards, 0);
+  }
+
+  static long entity(long number) {
+    return Sharding.key(Hashes.of(number, 0));
+  }
+
+  /** Adds, revises or moves a mention. */
+  void put(Mention mention, long entity) {
+    Mention old = mentions.put(mention.id(), mention);
+    Long before = entityOf.put(mention.id(), entity);
+    Change change =
+        changes.getOrDefault(
+            mention.id(),
+            before == null ? Change.NEW : new Change(new Assignment(before, Ids.NONE), null));
+    if (change.before() != null && change.replaced() == null && !old.equals(mention)) {
+      change = new Change(change.before(), old);
+    }
+    changes.put(mention.id(), change);
+  }
+
+  void redirect(long retired, long successor) {
+    writes.add(new Write(Tables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes()));
+  }
+
+  void reject(Mention loser) {
+    long key = Sharding.beside(Lookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
+    writes.add(new Write(Tables.CONFLICTS, key, rowOf(loser)));
+    conflicts++;
+  }
+
+  Map<Long, List<Mention>> entities() {
+    Map<Long, List<Mention>> entities = new TreeMap<>();
+    mentions.forEach(
+        (id, mention) ->
+            entities.computeIfAbsent(entityOf.get(id), e -> new ArrayList<>()).add(mention));
+    return entities;
+  }
+
+  /** Ends the epoch, and returns a reader of its snapshot. */
+  SnapshotReader publish() {
+    Map<Long, List<Mention>> entities = entities();
+    entities.forEach(this::writeMembers);
+    changes.forEach(
+        (id, change) -> {
+          long handle = Lookup.keyOf(id);
+          writes.add(new Write(Tables.MENTIONS, handle, rowOf(mentions.get(id))));
+          writes.add(
+              new Write(
+                  TABLES.assignments(),
+                  handle,
+                  new Assignment(entityOf.get(id), Ids.NONE).toRow()));
+          writes.add(new Write(Tables.CHANGES, handle, change.toRow()));
+        });
+    workers.run((shard, mail, tally) -> apply(shard));
+    writes.clear();
+    changes.clear();
+    Resolution resolution =
+        new Resolution(mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null);
+    Directory.update(workers, resolution);
+    workers.endEpoch();
+    manifest =
+        new Manifest(
+            manifest.epoch() + 1, 0, Cut.EMPTY, resolution, manifest.segments(), EpochReport.NONE);
+    return new SnapshotReader(
+        manifest,
+        (epoch, shard, request) -> {
+          shardsAsked.add(shard);
+          requests++;
+          return CompletableFuture.completedFuture(
+              ShardAnswers.answer(workers.rows(shard), resolution, request));
+        });
+  }
+
+  private void apply(Shard shard) {
+    shard.clear(TABLES.entities());
+    for (Write write : writes) {
+      if (shard.sharding().shardOf(write.key) == shard.index()) {
+        shard.put(write.table, write.key, write.row);
+      }
+    }
+  }
+
+  private void writeMembers(long entity, List<Mention> members) {
+    long[] handles = members.stream().mapToLong(mention -> Lookup.keyOf(mention.id())).toArray();
+    int listed = handles.length % PAGE;
+    List<Members.Page> pages = new ArrayList<>();
+    for (int from = listed; from < handles.length; from += PAGE) {
+      long page = Sharding.key(Hashes.of(entity, from));
+      long[] onPage = Arrays.copyOfRange(handles, from, from + PAGE);
+      writes.add(new Write(TABLES.pages(), page, new ByteWriter().longs(onPage).toBytes()));
+      pages.add(new Members.Page(page, PAGE));
+    }
+    ByteWriter row = new ByteWriter();
+    new Members(Arrays.copyOf(handles, listed), pages).writeTo(row);
+    writes.add(new Write(TABLES.entities(), entity, row.toBytes()));
+  }
+
+  /** The lengths of a table's rows. */
+  List<Integer> rowLengths(Table table) {
+    List<Integer> lengths = new ArrayList<>();
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      workers.rows(shard).scan(table, (key, row) -> lengths.add(row.length));
+    }
+    return lengths;
+  }
+
+  private static byte[] rowOf(Mention mention) {
+    ByteWriter out = new ByteWriter();
+    mention.writeTo(out);
+    return out.toBytes();
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+}

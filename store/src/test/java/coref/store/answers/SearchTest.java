@@ -1,0 +1,200 @@
+package coref.store.answers;
+
+import static coref.model.Mention.Type.COMPANY;
+import static coref.model.Mention.Type.PERSON;
+import static coref.store.answers.ScriptedCorpus.entity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.rows.Ids;
+import coref.inference.stage.Table;
+import coref.model.Mention;
+import coref.store.answers.SnapshotReader.Hit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SearchTest {
+  private final ScriptedCorpus corpus = new ScriptedCorpus(64);
+
+  @AfterEach
+  void close() {
+    corpus.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          Maria Okafor                         | OKAFOR, MARIA          | true
+          José Ñúñez                           | jose nunez             | true
+          Stanisław Großmann                   | Stanislaw Grossmann    | true
+          Seán O’Brien-Smith                   | Sean OBrien Smith      | true
+          Георгий Жуков                        | Georgiy Zhukov         | true
+          Wang Wei                             | 王伟                    | true
+          Νίκος Παππάς                         | nikos pappas           | true
+          Philips N.V.                         | philips nv             | true
+          ???                                  | ???                    | true
+          Maria Okafor                         | Maria Ada Okafor       | false
+          Maria Ada Okafor                     | Okafor Maria           | false
+          Okafor Maria Ada                     | Maria Okafor           | false
+          Maria Ada Okafor                     | Maria Okafro           | false
+          Maria A. Okafor                      | Maria Ada Okafor       | false
+          M. Okafor                            | Maria Okafor           | false
+          Maria Okafor                         | M Okafor               | false
+          Maria Okafor                         | Okafor                 | false
+          Dr Maria Okafor                      | Maria Okafor           | false
+          Acme Ltd                             | Acme                   | false
+          Acme                                 | Acme Limited           | false
+          Acme Widgets Ltd                     | Acme Widgets Limited   | false
+          Koninklijke Philips Electronics N.V. | Philips Electronics    | false
+          """)
+  void findsANameHoweverItIsWritten(String stored, String asked, boolean exact) {
+    add(1, stored, Map.of());
+    add(2, "Somebody Else", Map.of());
+    List<Hit> hits = corpus.publish().search(new Query(asked, null, Map.of(), 10)).join();
+    assertThat(hits).extracting(hit -> hit.entity().name()).containsExactly(stored);
+    assertThat(hits.get(0).score() == Name.EXACT).isEqualTo(exact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "maria okafor",
+        "john lee",
+        "alexandra ada petrenko",
+        "siemens",
+        "nokia gmbh",
+        "m okafor"
+      })
+  void findsANameWithAnyOneTypoOnAFewShards(String name) {
+    add(1, name, Map.of());
+    SnapshotReader reader = corpus.publish();
+    for (String typo : typos(name)) {
+      corpus.shardsAsked.clear();
+      assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
+      assertThat(corpus.shardsAsked).as(typo).hasSizeLessThanOrEqualTo(8);
+    }
+  }
+
+  private static List<String> typos(String name) {
+    List<String> typos = new ArrayList<>();
+    for (int i = name.startsWith("m ") ? 2 : 0; i <= name.length(); i++) {
+      String before = name.substring(0, i);
+      String rest = name.substring(i);
+      typos.add(before + "x" + rest);
+      if (rest.matches("\\w.*")) {
+        typos.add(before + rest.substring(1));
+        typos.add(before + "x" + rest.substring(1));
+      }
+      if (rest.matches("\\w\\w.*")) {
+        typos.add(before + rest.charAt(1) + rest.charAt(0) + rest.substring(2));
+      }
+    }
+    return typos;
+  }
+
+  @Test
+  void ranksTheVeryNameFirstAndThenBySize() {
+    add(1, "Maria Okafor", Map.of());
+    repeat(3, 2, "Maria Okafor");
+    repeat(9, 3, "Maria Okafro");
+    repeat(5, 4, "Maria Ada Okafor");
+    repeat(20, 5, "Maria Okonkwo");
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactly(entity(2), entity(1), entity(4), entity(3));
+  }
+
+  @Test
+  void narrowsByTypeAndByTheAttributesOfAnyMention() {
+    add(1, "Morgan Stanley", Map.of("postcode", "LS1 4AP"));
+    add(1, "M. Stanley", Map.of("associates", "Ann Lee; Bo Chen"));
+    add(2, "Morgan Stanley", Map.of("postcode", "LS1 4AP", "city", "Bo Chen"));
+    corpus.put(new Mention("c", null, COMPANY, "Morgan Stanley", Map.of(), null), entity(3));
+    SnapshotReader reader = corpus.publish();
+    assertThat(ids(reader, "Morgan Stanley", COMPANY, Map.of())).containsExactly(entity(3));
+    assertThat(ids(reader, "Morgan Stanly", COMPANY, Map.of())).containsExactly(entity(3));
+    assertThat(ids(reader, "Morgan Stanley", PERSON, Map.of()))
+        .containsExactly(entity(1), entity(2));
+    assertThat(
+            ids(
+                reader,
+                "Morgan Stanley",
+                null,
+                Map.of("postcode", "ls14ap", "associates", "bo chen")))
+        .containsExactly(entity(1));
+  }
+
+  @Test
+  void showsTheSpellingAndTheValuesThatAreUsedMost() {
+    add(1, "M. Okafor", Map.of("city", "York", "gender", "f"));
+    corpus.publish();
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "birth_date", "1971-04-09"));
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "org", "Acme"));
+    assertThat(
+            corpus
+                .publish()
+                .search(new Query("M Okafor", null, Map.of(), 1))
+                .join()
+                .get(0)
+                .entity())
+        .isEqualTo(
+            new Entity(
+                Ids.format(entity(1)),
+                PERSON,
+                "Maria Okafor",
+                3,
+                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme")));
+  }
+
+  @Test
+  void aHotNameAndAGiantEntityKeepRowsShortAndQueriesCheap() {
+    int namesakes = 40_000;
+    for (int i = 1; i <= namesakes; i++) {
+      add(i, "Wei Wang", Map.of("identifier", "id" + i));
+      add(
+          0,
+          i % 8 == 0 ? "Giant Holdings " + i : "Giant Holdings",
+          Map.of("address", i + " High St"));
+    }
+    repeat(4, 777, "Wei Wang");
+    SnapshotReader reader = corpus.publish();
+    for (Table table : List.of(Profile.TABLE, Namesakes.TABLE, Lexicon.TABLE, Bag.BRANCHES)) {
+      assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
+    }
+    assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
+    assertThat(corpus.requests).isLessThanOrEqualTo(11);
+    for (int i : new int[] {1, 20_000, namesakes}) {
+      corpus.requests = 0;
+      assertThat(ids(reader, "Wei Wang", PERSON, Map.of("identifier", "id" + i)))
+          .containsExactly(entity(i));
+      assertThat(corpus.requests).isLessThan(64);
+      assertThat(ids(reader, "Giant Holdings 4000", null, Map.of("address", i + " high st")))
+          .containsExactly(entity(0));
+    }
+  }
+
+  private void repeat(int times, int entity, String name) {
+    for (int i = 0; i < times; i++) {
+      add(entity, name, Map.of());
+    }
+  }
+
+  private void add(int entity, String name, Map<String, String> attrs) {
+    corpus.put(
+        new Mention("m" + corpus.mentions.size(), null, PERSON, name, attrs, null), entity(entity));
+  }
+
+  private static List<Long> ids(
+      SnapshotReader reader, String name, Mention.Type type, Map<String, String> attrs) {
+    return reader.search(new Query(name, type, attrs, 10)).join().stream()
+        .map(hit -> Ids.parse(hit.entity().id()))
+        .toList();
+  }
+}

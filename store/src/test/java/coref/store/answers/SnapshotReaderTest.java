@@ -1,0 +1,271 @@
+package coref.store.answers;
+
+import static coref.store.answers.ScriptedCorpus.entity;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.rows.Ids;
+import coref.model.BadInputException;
+import coref.model.Mention;
+import coref.model.MentionJson;
+import coref.store.answers.SnapshotReader.Chunk;
+import coref.store.answers.SnapshotReader.Conflict;
+import coref.store.answers.SnapshotReader.Hit;
+import coref.store.answers.SnapshotReader.Listing;
+import coref.store.answers.SnapshotReader.Resolved;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SnapshotReaderTest {
+  private static final List<String> NAMES =
+      List.of(
+          "Maria Okafor",
+          "OKAFOR, Maria",
+          "Maria Okafr",
+          "Maria Ada Okafor",
+          "Ivan Petrov",
+          "Иван Петров",
+          "Acme Ltd");
+
+  private final ScriptedCorpus corpus = new ScriptedCorpus(5);
+  private int entities;
+
+  @AfterEach
+  void close() {
+    corpus.close();
+  }
+
+  @Test
+  void answersAsBruteForceDoesThroughRevisionsMergesAndSplits() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    for (int epoch = 0; epoch < 12; epoch++) {
+      for (int step = 0; step < 400; step++) {
+        change(random, epoch < 8);
+      }
+      SnapshotReader reader = corpus.publish();
+      Map<Long, List<Mention>> expected = corpus.entities();
+      assertThat(corpus.rowLengths(Profile.TABLE)).hasSameSizeAs(expected.keySet());
+      expected.forEach((id, members) -> checkEntity(reader, id, members, 1 + random.nextInt(60)));
+      for (String name : NAMES) {
+        checkSearch(
+            reader, expected, new Query(name, type(random), Map.of(), 1 + random.nextInt(20)));
+        checkSearch(
+            reader,
+            expected,
+            new Query(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100));
+        checkSearch(
+            reader,
+            expected,
+            new Query(name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100));
+      }
+    }
+  }
+
+  private void change(Random random, boolean growing) {
+    List<Mention> all = List.copyOf(corpus.mentions.values());
+    int kind = all.isEmpty() ? 0 : random.nextInt(growing ? 0 : 60, 100);
+    if (kind < 35) {
+      corpus.put(mention(random, "m" + all.size(), type(random)), entity(entities++));
+      return;
+    }
+    Mention one = all.get(random.nextInt(all.size()));
+    Mention other = all.get(random.nextInt(all.size()));
+    long target = corpus.entityOf.get(one.id());
+    if (kind < 60) {
+      corpus.put(mention(random, "m" + all.size(), one.type()), target);
+    } else if (kind < 70) {
+      corpus.put(mention(random, one.id(), one.type()), target);
+    } else if (kind < 75) {
+      corpus.put(mention(random, one.id(), type(random)), entity(entities++));
+    } else if (kind < 80) {
+      long part = entity(entities++);
+      corpus.entities().get(target).stream()
+          .filter(m -> random.nextInt(4) == 0)
+          .forEach(m -> corpus.put(m, part));
+    } else if (one.type() == other.type() && kind < 90) {
+      corpus.put(other, target);
+    } else if (one.type() == other.type()) {
+      corpus.entities().get(corpus.entityOf.get(other.id())).forEach(m -> corpus.put(m, target));
+    }
+  }
+
+  private static Mention.Type type(Random random) {
+    return random.nextInt(4) == 0 ? Mention.Type.COMPANY : Mention.Type.PERSON;
+  }
+
+  private static Mention mention(Random random, String id, Mention.Type type) {
+    String name =
+        random.nextInt(4) == 0
+            ? "Rare " + random.nextLong()
+            : NAMES.get(random.nextInt(NAMES.size()));
+    Map<String, String> attrs =
+        Map.of("city", "c" + random.nextInt(40), "phone", "p" + random.nextInt(900));
+    return new Mention(id, null, type, name, random.nextInt(5) == 0 ? Map.of() : attrs, null);
+  }
+
+  private static void checkEntity(
+      SnapshotReader reader, long id, List<Mention> members, int limit) {
+    List<Mention> listed = new ArrayList<>();
+    Listing listing = null;
+    do {
+      Cursor cursor = listing == null ? null : Cursor.parse(listing.mentions().next().format());
+      listing = reader.entity(Ids.format(id), limit, cursor).join().orElseThrow();
+      assertThat(listing.mentions().items()).hasSizeBetween(1, limit);
+      listed.addAll(listing.mentions().items());
+    } while (listing.mentions().next() != null);
+    listed.sort(Comparator.comparing(Mention::id));
+    assertThat(listed).isEqualTo(members);
+    Entity entity = listing.entity();
+    assertThat(entity.size()).isEqualTo(members.size());
+    assertThat(entity.type()).isEqualTo(members.get(0).type());
+    assertThat(members).anyMatch(mention -> mention.name().equals(entity.name()));
+    entity
+        .attrs()
+        .forEach(
+            (key, value) -> assertThat(members).anyMatch(m -> value.equals(m.attrs().get(key))));
+    assertThat(reader.mention(members.get(0).id()).join())
+        .contains(new Resolved(members.get(0), entity.id()));
+  }
+
+  private static void checkSearch(
+      SnapshotReader reader, Map<Long, List<Mention>> entities, Query query) {
+    Map<String, Integer> scores = new HashMap<>();
+    entities.forEach(
+        (id, members) -> {
+          int score =
+              members.stream()
+                  .mapToInt(m -> Name.of(query.name()).score(Name.of(m.name())))
+                  .max()
+                  .orElseThrow();
+          if (score != Name.NO_MATCH
+              && members.get(0).type() == query.type()
+              && members.stream()
+                  .anyMatch(m -> m.attrs().entrySet().containsAll(query.attrs().entrySet()))) {
+            scores.put(Ids.format(id), score);
+          }
+        });
+    List<Hit> hits = reader.search(query).join();
+    hits.forEach(
+        hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
+    assertThat(hits.stream().map(Hit::score))
+        .as("%s", query)
+        .isEqualTo(
+            scores.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .limit(query.limit())
+                .toList());
+    assertThat(hits.stream().map(hit -> hit.entity().id())).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNameThatNoMentionHasAnyMoreLeavesNoRows() {
+    corpus.put(person("a", "Maria Ada Okafor"), entity(1));
+    corpus.publish();
+    corpus.put(person("a", "Ivan Petrov"), entity(1));
+    corpus.publish();
+    assertThat(corpus.rowLengths(Namesakes.TABLE)).hasSize(1);
+    assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
+  }
+
+  @Test
+  void aRetiredIdLeadsToItsSuccessorAndAnUnknownOneToNothing() {
+    corpus.put(person("a", "Maria Okafor"), entity(3));
+    corpus.redirect(entity(1), entity(2));
+    corpus.redirect(entity(2), entity(3));
+    SnapshotReader reader = corpus.publish();
+    assertThat(reader.entity(Ids.format(entity(1)), 10, null).join().orElseThrow().entity().id())
+        .isEqualTo(Ids.format(entity(3)));
+    assertThat(reader.entity(Ids.format(entity(4)), 10, null).join()).isEmpty();
+    assertThat(reader.entity("no id", 10, null).join()).isEmpty();
+    assertThat(reader.mention("b").join()).isEmpty();
+  }
+
+  @Test
+  void refusesTheCursorOfAnotherEpochOrListingAndADamagedOne() {
+    for (int i = 0; i < 4; i++) {
+      corpus.put(person("m" + i, "Maria Okafor"), entity(i % 2));
+    }
+    SnapshotReader reader = corpus.publish();
+    Cursor cursor =
+        reader.entity(Ids.format(entity(0)), 1, null).join().orElseThrow().mentions().next();
+    assertThatThrownBy(() -> reader.entity(Ids.format(entity(1)), 1, cursor).join())
+        .hasCauseInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> reader.conflicts(1, cursor).join())
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> corpus.publish().entity(Ids.format(entity(0)), 1, cursor).join())
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> Cursor.parse("B" + cursor.format().substring(1)))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void listsEveryConflictOnceBesideTheMentionThatWon() {
+    List<Conflict> expected = new ArrayList<>();
+    for (int i = 0; i < 23; i++) {
+      Conflict conflict =
+          new Conflict(person("m" + i / 2, "Winner"), person("m" + i / 2, "Loser " + i));
+      corpus.put(conflict.kept(), entity(1));
+      corpus.reject(conflict.rejected());
+      expected.add(conflict);
+    }
+    SnapshotReader reader = corpus.publish();
+    Page<Conflict> page = reader.conflicts(5, null).join();
+    List<Conflict> listed = new ArrayList<>(page.items());
+    while (page.next() != null) {
+      page = reader.conflicts(5, page.next()).join();
+      listed.addAll(page.items());
+    }
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void thePartsTogetherHoldEveryMentionAndItsAssignmentOnce() {
+    for (int i = 0; i < 6000; i++) {
+      corpus.put(person("é".repeat(100) + i, "Maria Okafor"), entity(i % 50));
+    }
+    SnapshotReader reader = corpus.publish();
+    for (int parts : new int[] {1, 7}) {
+      assertThat(lines(parts, reader::assignments))
+          .isEqualTo(
+              corpus.entityOf.entrySet().stream()
+                  .map(e -> e.getKey() + "\t" + Ids.format(e.getValue()))
+                  .sorted()
+                  .toList());
+      assertThat(lines(parts, reader::mentions))
+          .isEqualTo(
+              corpus.mentions.values().stream()
+                  .map(m -> new String(MentionJson.toBytes(m), UTF_8))
+                  .sorted()
+                  .toList());
+    }
+  }
+
+  private static List<String> lines(int parts, Function<Slice, CompletableFuture<Chunk>> read) {
+    List<String> lines = new ArrayList<>();
+    for (int part = 0; part < parts; part++) {
+      for (Slice slice = Slice.of(part, parts); slice != null; ) {
+        Chunk chunk = read.apply(slice).join();
+        assertThat(chunk.lines().length).isLessThan(150_000);
+        new String(chunk.lines(), UTF_8).lines().forEach(lines::add);
+        slice = chunk.rest();
+      }
+    }
+    lines.sort(null);
+    return lines;
+  }
+
+  private static Mention person(String id, String name) {
+    return new Mention(id, null, Mention.Type.PERSON, name, Map.of(), null);
+  }
+}
