@@ -12,6 +12,7 @@ public final class Lines {
   public static final int MAX_LINE_BYTES = 1 << 20;
 
   private final InputStream in;
+  private final int maxLineBytes;
   private byte[] buffer = new byte[1 << 16];
   private int start;
   private int end;
@@ -20,7 +21,12 @@ public final class Lines {
   private long number;
 
   public Lines(InputStream in) {
+    this(in, MAX_LINE_BYTES);
+  }
+
+  public Lines(InputStream in, int maxLineBytes) {
     this.in = in;
+    this.maxLineBytes = maxLineBytes;
   }
 
   /**
@@ -44,10 +50,10 @@ public final class Lines {
     start = next;
     int length = 0;
     while ((start + length < filled || fill()) && buffer[start + length] != '\n') {
-      if (++length > MAX_LINE_BYTES) {
+      if (++length > maxLineBytes) {
         throw new BadInputException(
             "the line is over "
-                + MAX_LINE_BYTES
+                + maxLineBytes
                 + " bytes; shorten it, or add the missing line breaks");
       }
     }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class EpochLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
-  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
+  private static final long FIRST_PAUSE_MILLIS = 100;
+  private static final int MOST_DOUBLINGS = 5;
 
   /** Readies the serving copies for a snapshot that is about to be published. */
   public interface Loader {
@@ -41,6 +41,16 @@ public final class EpochLoop implements AutoCloseable {
         new Settings(Duration.ofMinutes(10), Duration.ofMillis(250));
   }
 
+  /**
+   * How the loop is doing.
+   *
+   * @param backlog the mentions of the epoch under way, or 0
+   * @param lastError why the last attempt failed, or null if it did not
+   */
+  public record Status(long backlog, int failuresInARow, String lastError) {
+    static final Status IDLE = new Status(0, 0, null);
+  }
+
   private final Storage storage;
   private final EpochBuilder builder;
   private final Loader loader;
@@ -48,6 +58,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
+  private volatile Status status = Status.IDLE;
 
   public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
     this(new EpochBuilder(site, workers), loader, settings);
@@ -71,20 +82,20 @@ public final class EpochLoop implements AutoCloseable {
     }
     try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime)) {
       collector.start();
-      Duration pause = FIRST_PAUSE;
       while (!closed) {
         try {
-          if (!advance(collector)) {
+          boolean published = advance(collector);
+          status = Status.IDLE;
+          if (!published) {
             awaitWakeUp();
           }
-          pause = FIRST_PAUSE;
         } catch (IOException | RuntimeException e) {
           if (closed || Thread.currentThread().isInterrupted()) {
             return;
           }
           LOG.warn("an attempt at an epoch failed, and will be repeated", e);
-          Thread.sleep(pause.toMillis());
-          pause = pause.compareTo(LONGEST_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
+          status = new Status(status.backlog, status.failuresInARow + 1, e.toString());
+          Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
         }
       }
     } catch (InterruptedException e) {
@@ -109,13 +120,14 @@ public final class EpochLoop implements AutoCloseable {
         && refitRequests == base.refitRequests()) {
       return false;
     }
+    status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     Manifest next = builder.build(base, cut, refitRequests);
     loader.load(next);
     publish(next);
     LOG.info(
         "epoch {}: {} mentions taken up in {} ms; {} mentions in {} entities",
         next.epoch(),
-        cut.mentionsSince(base.cut()),
+        status.backlog,
         next.report().millis(),
         next.resolution().mentions(),
         next.resolution().entities());
@@ -142,7 +154,7 @@ public final class EpochLoop implements AutoCloseable {
           throw new InterruptedException();
         }
         LOG.warn("epoch {} may or may not be published: {}", next.epoch(), e.toString());
-        Thread.sleep(FIRST_PAUSE.multipliedBy(3).toMillis());
+        Thread.sleep(FIRST_PAUSE_MILLIS);
       }
     }
   }
@@ -151,6 +163,10 @@ public final class EpochLoop implements AutoCloseable {
     if (wakeUps.tryAcquire(settings.idlePoll().toNanos(), NANOSECONDS)) {
       wakeUps.drainPermits();
     }
+  }
+
+  public Status status() {
+    return status;
   }
 
   /** Says that there are new mentions, or a request for a refit. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
 /** A shard during one stage: its published segments, the earlier stages' writes, and its own. */
@@ -67,6 +68,7 @@ final class EpochShard implements Shard {
 
   @Override
   public byte[] get(Table table, long key) {
+    stopIfInterrupted();
     TableBuffer buffer = buffers[table.id()];
     byte[] row = buffer == null ? null : buffer.get(key);
     if (row != null) {
@@ -84,11 +86,17 @@ final class EpochShard implements Shard {
     if (!isCleared(table)) {
       cursors.add(beneath.cursor(table, first, last, false));
     }
-    LayerStack.visit(new MergedCursor(cursors), visitor);
+    LayerStack.visit(
+        new MergedCursor(cursors),
+        (key, row) -> {
+          stopIfInterrupted();
+          return visitor.visit(key, row);
+        });
   }
 
   @Override
   public void put(Table table, long key, byte[] row) {
+    stopIfInterrupted();
     if (key < firstKey || key > lastKey) {
       throw new IllegalArgumentException(
           "key "
@@ -114,6 +122,13 @@ final class EpochShard implements Shard {
   public void clear(Table table) {
     buffers[table.id()] = null;
     cleared |= 1L << table.id();
+  }
+
+  /** An interrupt is how a task is told that its duplicate has won, or that the service ends. */
+  private static void stopIfInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the task was interrupted");
+    }
   }
 
   private boolean isCleared(Table table) {

@@ -1,0 +1,181 @@
+package coref.store.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.model.BadInputException;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Lines;
+import coref.model.Mention;
+import coref.model.Model;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The folder that {@code coref export} writes: one snapshot, or one slice of its mentions. */
+public record Export(Path folder) {
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Escapes can make a mention's line longer than the one that it came in. */
+  private static final int MAX_LINE_BYTES = 8 * Lines.MAX_LINE_BYTES;
+
+  /**
+   * What snapshot.json holds.
+   *
+   * @param digest of this folder's mentions and assignments, or null if the exporter gave none
+   */
+  record Header(Claim claim, int part, int parts, String digest) {}
+
+  /**
+   * Completes the export by writing snapshot.json, once the other files are there. It adds a digest
+   * of the lines, since the score does not notice every edit: a mention that stands alone scores 0.
+   *
+   * @param snapshot the JSON that the API gives for the snapshot
+   */
+  public void seal(byte[] snapshot, int part, int parts) throws IOException {
+    long digest = 0;
+    for (Path file : mentionFiles()) {
+      digest += readMentions(file, mention -> {});
+    }
+    for (Path file : assignmentFiles()) {
+      digest += readAssignments(file, (mention, entity) -> {});
+    }
+    ObjectNode json = (ObjectNode) JSON.readTree(snapshot);
+    json.put("part", part).put("parts", parts).put("digest", HexFormat.of().toHexDigits(digest));
+    Files.writeString(folder.resolve("snapshot.json"), json.toPrettyString() + "\n");
+  }
+
+  Header header() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw new BadInputException(
+          folder + ": no such folder; give the one that `coref export` wrote");
+    }
+    try {
+      JsonNode json = JSON.readTree(required("snapshot.json"));
+      return new Header(
+          Claim.of(json),
+          json.path("part").asInt(0),
+          json.path("parts").asInt(1),
+          json.path("digest").textValue());
+    } catch (JacksonException e) {
+      throw new InvalidExportException(
+          folder.resolve("snapshot.json") + " is not JSON: " + e.getOriginalMessage());
+    }
+  }
+
+  /** The model, if it is the one that the snapshot names. Null for a snapshot that has none. */
+  Model model(Claim claim) throws IOException {
+    if (claim.model() == null && claim.mentions() == 0) {
+      return null;
+    }
+    byte[] bytes = required("model");
+    Model model;
+    try {
+      model = Model.fromBytes(bytes);
+    } catch (BadInputException e) {
+      throw new InvalidExportException(folder.resolve("model") + ": " + e.getMessage());
+    }
+    if (!model.version().equals(claim.model())) {
+      throw new InvalidExportException(
+          folder.resolve("model")
+              + " has the version "
+              + model.version()
+              + ", but the snapshot's model is "
+              + claim.model());
+    }
+    return model;
+  }
+
+  List<Path> mentionFiles() throws IOException {
+    return files("mentions*.ndjson");
+  }
+
+  List<Path> assignmentFiles() throws IOException {
+    return files("assignments*.tsv");
+  }
+
+  /** A score that left decisions out would not be the snapshot's. */
+  void requireNoDecisions() throws IOException {
+    for (Path file : files("decisions*.ndjson")) {
+      readLines(
+          file,
+          line -> {
+            throw new BadInputException(
+                "this build takes no decisions, so none of its snapshots has any");
+          });
+    }
+  }
+
+  /** Returns the file's share of the digest. */
+  static long readMentions(Path file, Consumer<Mention> consumer) throws IOException {
+    long[] digest = {0};
+    ByteWriter body = new ByteWriter();
+    readLines(
+        file,
+        line -> {
+          Mention mention = line.mention();
+          mention.writeTo(body.clear());
+          digest[0] += Hashes.of(body.toBytes());
+          consumer.accept(mention);
+        });
+    return digest[0];
+  }
+
+  /** Gives each mention id with its entity id, and returns the file's share of the digest. */
+  static long readAssignments(Path file, BiConsumer<String, String> consumer) throws IOException {
+    long[] digest = {0};
+    readLines(
+        file,
+        line -> {
+          String text = new String(line.bytes(), UTF_8);
+          int tab = text.indexOf('\t');
+          if (tab < 1 || tab == text.length() - 1 || tab != text.lastIndexOf('\t')) {
+            throw new BadInputException("expected a mention id, a tab and an entity id");
+          }
+          digest[0] += Hashes.of(text);
+          consumer.accept(text.substring(0, tab), text.substring(tab + 1));
+        });
+    return digest[0];
+  }
+
+  private static void readLines(Path file, Consumer<Lines> consumer) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      Lines lines = new Lines(in, MAX_LINE_BYTES);
+      try {
+        while (lines.next()) {
+          consumer.accept(lines);
+        }
+      } catch (BadInputException e) {
+        throw new InvalidExportException(file + ":" + lines.number() + ": " + e.getMessage());
+      }
+    }
+  }
+
+  List<Path> files(String glob) throws IOException {
+    List<Path> found = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+      files.forEach(found::add);
+    }
+    found.sort(null);
+    return found;
+  }
+
+  private byte[] required(String name) throws IOException {
+    Path file = folder.resolve(name);
+    if (!Files.isRegularFile(file)) {
+      throw new InvalidExportException(file + " is missing: the export is not complete");
+    }
+    return Files.readAllBytes(file);
+  }
+}

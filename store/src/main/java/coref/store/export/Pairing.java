@@ -1,0 +1,107 @@
+package coref.store.export;
+
+import coref.inference.rows.Lookup;
+import coref.inference.stage.Sharding;
+import coref.model.Hashes;
+import coref.model.Mention;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+
+/** The first half of verification: each mention of an export appears once, and is assigned once. */
+final class Pairing {
+  /** Takes the place of an entity id, which is never empty, once its mention has been seen. */
+  private static final String PAIRED = "";
+
+  private final Export export;
+  private final Export.Header header;
+  private final Workspace workspace;
+
+  Pairing(Export export, Export.Header header, Workspace workspace) {
+    this.export = export;
+    this.header = header;
+    this.workspace = workspace;
+  }
+
+  /**
+   * Gives each mention with its entity's id, on several threads.
+   *
+   * @return whether the lines have the digest that the exporter recorded
+   */
+  boolean run(BiConsumer<String, Mention> consumer) throws IOException {
+    export.requireNoDecisions();
+    List<Path> mentionFiles = export.mentionFiles();
+    List<Path> assignmentFiles = export.assignmentFiles();
+    int buckets = workspace.buckets(assignmentFiles);
+    Spill mentions = new Spill(buckets, bucket -> workspace.file("mentions", bucket));
+    Spill assignments = new Spill(buckets, bucket -> workspace.file("assignments", bucket));
+    LongAdder digest = new LongAdder();
+    workspace.run(
+        mentionFiles.size(),
+        i ->
+            digest.add(
+                Export.readMentions(
+                    mentionFiles.get(i),
+                    mention -> mentions.add(Hashes.of(mention.id()), mention::writeTo))));
+    workspace.run(
+        assignmentFiles.size(),
+        i ->
+            digest.add(
+                Export.readAssignments(
+                    assignmentFiles.get(i),
+                    (id, entity) ->
+                        assignments.add(Hashes.of(id), out -> out.string(id).string(entity)))));
+    mentions.finish();
+    assignments.finish();
+    workspace.run(buckets, bucket -> pair(bucket, consumer));
+    return header.digest() == null
+        || header.digest().equals(HexFormat.of().toHexDigits(digest.sum()));
+  }
+
+  private void pair(int bucket, BiConsumer<String, Mention> consumer) throws IOException {
+    Map<String, String> entities = new HashMap<>();
+    Spill.read(
+        workspace.file("assignments", bucket),
+        in -> {
+          String id = in.string();
+          if (entities.put(id, in.string()) != null) {
+            throw invalid(id, "is assigned more than once");
+          }
+        });
+    Sharding slices = new Sharding(header.parts());
+    Spill.read(
+        workspace.file("mentions", bucket),
+        in -> {
+          Mention mention = Mention.readFrom(in);
+          String entity = entities.put(mention.id(), PAIRED);
+          if (entity == null || entity.equals(PAIRED)) {
+            throw invalid(
+                mention.id(),
+                entity == null ? "is assigned to no entity" : "appears more than once");
+          }
+          // So that no other slice can hold it too.
+          if (slices.shardOf(Lookup.keyOf(mention.id())) != header.part()) {
+            throw invalid(mention.id(), "does not belong to slice " + header.part());
+          }
+          consumer.accept(entity, mention);
+        });
+    entities.forEach(
+        (id, entity) -> {
+          if (!entity.equals(PAIRED)) {
+            throw invalid(id, "is assigned, but is not among the mentions");
+          }
+        });
+    Files.delete(workspace.file("mentions", bucket));
+    Files.delete(workspace.file("assignments", bucket));
+  }
+
+  private InvalidExportException invalid(String id, String problem) {
+    return new InvalidExportException(export.folder() + ": mention \"" + id + "\" " + problem);
+  }
+}

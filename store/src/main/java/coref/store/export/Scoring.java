@@ -1,0 +1,74 @@
+package coref.store.export;
+
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Summary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The second half of verification: builds every entity anew from its raw mentions, and scores it.
+ */
+final class Scoring {
+  private record Entity(Mention.Type type, Summary summary) {}
+
+  private final Model model;
+  private final Workspace workspace;
+  private final int buckets;
+  private final Spill members;
+
+  /** The model is null if the snapshot has none. */
+  Scoring(Model model, Workspace workspace, int buckets) {
+    this.model = model;
+    this.workspace = workspace;
+    this.buckets = buckets;
+    this.members = new Spill(buckets, bucket -> workspace.file("members", bucket));
+  }
+
+  /** Thread-safe. */
+  void add(String entity, Mention mention) {
+    if (model == null) {
+      throw new InvalidExportException(
+          "the snapshot is said to be empty, but has the mention \"" + mention.id() + "\"");
+    }
+    // Hashed twice, since across machines the first hash has chosen which entities come here.
+    members.add(Hashes.of(Hashes.of(entity), 0), out -> mention.writeTo(out.string(entity)));
+  }
+
+  Totals finish() throws IOException {
+    members.finish();
+    Totals[] totals = new Totals[buckets];
+    workspace.run(buckets, bucket -> totals[bucket] = score(bucket));
+    return Arrays.stream(totals).reduce(Totals.ZERO, Totals::plus);
+  }
+
+  private Totals score(int bucket) throws IOException {
+    Map<String, Entity> entities = new HashMap<>();
+    long[] mentions = {0};
+    Spill.read(
+        workspace.file("members", bucket),
+        in -> {
+          String id = in.string();
+          Mention mention = Mention.readFrom(in);
+          Entity entity =
+              entities.computeIfAbsent(id, absent -> new Entity(mention.type(), model.empty()));
+          if (entity.type != mention.type()) {
+            throw new InvalidExportException(
+                "entity "
+                    + id
+                    + " mixes persons and companies; one of its mentions is \""
+                    + mention.id()
+                    + "\"");
+          }
+          entity.summary.add(model.summarize(mention));
+          mentions[0]++;
+        });
+    Files.delete(workspace.file("members", bucket));
+    long score = entities.values().stream().mapToLong(entity -> entity.summary.score()).sum();
+    return new Totals(mentions[0], entities.size(), score);
+  }
+}

@@ -1,0 +1,190 @@
+package coref.store.export;
+
+import com.fasterxml.jackson.core.JacksonException;
+import coref.model.BadInputException;
+import coref.model.Hashes;
+import coref.model.Mention;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Checks an export: every mention exactly once, no entity of mixed types, and the counts and the
+ * score as claimed. Mentions go to disk twice, by id and then by entity, so memory stays bounded.
+ *
+ * <p>{@link #verify} does it all on one machine. Across machines, each slice is {@link #split} into
+ * shares of the entities, each share gets a {@link #score}, and those are {@link #add}ed.
+ *
+ * @param temporary where to spill: up to twice the size of what one machine reads
+ */
+public record Verifier(Path temporary, int threads, long memoryBytes) {
+
+  /** The totals of one share of the entities. */
+  public record Share(Claim claim, int share, int shares, Totals totals) {
+    public String toJson() throws IOException {
+      return Export.JSON.writeValueAsString(this);
+    }
+  }
+
+  /** Written last into a share's folder, by each slice. */
+  private record Receipt(Claim claim, int part, int parts, int share) {}
+
+  /** Verifies an export, or all the slices of one, and returns what it rightly claims. */
+  public Claim verify(List<Path> folders) throws IOException {
+    List<Export> exports = folders.stream().map(Export::new).toList();
+    List<Export.Header> headers = new ArrayList<>();
+    List<Path> mentionFiles = new ArrayList<>();
+    for (Export export : exports) {
+      headers.add(export.header());
+      mentionFiles.addAll(export.mentionFiles());
+    }
+    Claim claim =
+        requireWhole(
+            "slice", headers.stream().map(h -> new Piece(h.claim(), h.part(), h.parts())).toList());
+    try (Workspace workspace = workspace()) {
+      Scoring scoring =
+          new Scoring(exports.get(0).model(claim), workspace, workspace.buckets(mentionFiles));
+      Export edited = null;
+      for (int i = 0; i < exports.size(); i++) {
+        if (!new Pairing(exports.get(i), headers.get(i), workspace).run(scoring::add)) {
+          edited = exports.get(i);
+        }
+      }
+      // The digest is told last, since it cannot say what is wrong.
+      scoring.finish().require(claim);
+      if (edited != null) {
+        throw edited(edited);
+      }
+    }
+    return claim;
+  }
+
+  /** Checks the mentions of one slice, and deals them by entity into the folders out/share-N. */
+  public void split(Path folder, Path out) throws IOException {
+    Export export = new Export(folder);
+    Export.Header header = export.header();
+    boolean hasModel = export.model(header.claim()) != null;
+    String name = "from-" + header.part();
+    List<Path> shares = new ArrayList<>();
+    for (int share = 0; share < header.parts(); share++) {
+      shares.add(Files.createDirectories(out.resolve("share-" + share)));
+      Files.deleteIfExists(shares.get(share).resolve(name + ".json"));
+      Files.deleteIfExists(shares.get(share).resolve(name + ".members"));
+    }
+    Spill members = new Spill(shares.size(), share -> shares.get(share).resolve(name + ".members"));
+    try (Workspace workspace = workspace()) {
+      Pairing pairing = new Pairing(export, header, workspace);
+      if (!pairing.run(
+          (entity, mention) ->
+              members.add(Hashes.of(entity), record -> mention.writeTo(record.string(entity))))) {
+        throw edited(export);
+      }
+    }
+    members.finish();
+    if (hasModel) {
+      Files.write(
+          shares.get(header.part()).resolve("model"), Files.readAllBytes(folder.resolve("model")));
+    }
+    for (int share = 0; share < shares.size(); share++) {
+      Receipt receipt = new Receipt(header.claim(), header.part(), header.parts(), share);
+      Export.JSON.writeValue(shares.get(share).resolve(name + ".json").toFile(), receipt);
+    }
+  }
+
+  /** Scores a share's folder, once it holds the files from every slice. */
+  public Share score(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw new BadInputException(folder + ": no such folder; give a share that --split wrote");
+    }
+    Export share = new Export(folder);
+    List<Receipt> receipts = read(share.files("from-*.json"), Receipt.class);
+    Claim claim =
+        requireWhole(
+            "slice", receipts.stream().map(r -> new Piece(r.claim, r.part, r.parts)).toList());
+    Receipt first = receipts.get(0);
+    List<Path> files =
+        receipts.stream().map(r -> folder.resolve("from-" + r.part + ".members")).toList();
+    try (Workspace workspace = workspace()) {
+      Scoring scoring = new Scoring(share.model(claim), workspace, workspace.buckets(files));
+      workspace.run(
+          files.size(),
+          i ->
+              Spill.read(
+                  files.get(i),
+                  in -> {
+                    String entity = in.string();
+                    if (Math.floorMod(Hashes.of(entity), first.parts) != first.share) {
+                      throw new InvalidExportException(
+                          files.get(i) + " belongs to another share than " + first.share);
+                    }
+                    scoring.add(entity, Mention.readFrom(in));
+                  }));
+      return new Share(claim, first.share, first.parts, scoring.finish());
+    }
+  }
+
+  /** Adds up the files that hold each share's {@link Share#toJson}, and compares with the claim. */
+  public static Claim add(List<Path> files) throws IOException {
+    List<Share> shares = read(files, Share.class);
+    Claim claim =
+        requireWhole(
+            "share", shares.stream().map(s -> new Piece(s.claim, s.share, s.shares)).toList());
+    shares.stream().map(Share::totals).reduce(Totals.ZERO, Totals::plus).require(claim);
+    return claim;
+  }
+
+  private record Piece(Claim claim, int index, int count) {}
+
+  /** The claim, if these are all the pieces of one snapshot, each once. */
+  private static Claim requireWhole(String kind, List<Piece> pieces) {
+    if (pieces.isEmpty()) {
+      throw new InvalidExportException("no " + kind + " was found");
+    }
+    Piece first = pieces.get(0);
+    for (Piece piece : pieces) {
+      if (!first.claim.equals(piece.claim) || first.count != piece.count) {
+        throw new InvalidExportException(
+            "the " + kind + "s are not of one export: " + first + " and " + piece);
+      }
+    }
+    List<Integer> found = pieces.stream().map(Piece::index).sorted().toList();
+    if (found.size() != first.count
+        || !found.equals(IntStream.range(0, first.count).boxed().toList())) {
+      throw new InvalidExportException(
+          "expected each of "
+              + first.count
+              + " "
+              + kind
+              + "s once, but found "
+              + found
+              + ". See `coref verify --help`");
+    }
+    return first.claim;
+  }
+
+  private static <T> List<T> read(List<Path> files, Class<T> type) throws IOException {
+    List<T> values = new ArrayList<>();
+    for (Path file : files) {
+      try {
+        values.add(Export.JSON.readValue(file.toFile(), type));
+      } catch (JacksonException e) {
+        throw new InvalidExportException(
+            file + " is not what `coref verify` wrote: " + e.getOriginalMessage());
+      }
+    }
+    return values;
+  }
+
+  private static InvalidExportException edited(Export export) {
+    return new InvalidExportException(
+        export.folder()
+            + ": a mention or an assignment was changed after the export: the digest in snapshot.json differs");
+  }
+
+  private Workspace workspace() throws IOException {
+    return new Workspace(temporary, threads, memoryBytes);
+  }
+}
