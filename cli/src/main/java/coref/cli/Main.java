@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       GenerateCommand.class,
+      ResolveCommand.class,
       EvaluateCommand.class,
       VerifyCommand.class,
       CommandLine.HelpCommand.class,

@@ -19,6 +19,7 @@ public final class Lines {
   private int next;
   private int filled;
   private long number;
+  private long discarded;
 
   public Lines(InputStream in) {
     this(in, MAX_LINE_BYTES);
@@ -79,6 +80,7 @@ public final class Lines {
 
   private boolean fill() throws IOException {
     System.arraycopy(buffer, start, buffer, 0, filled - start);
+    discarded += start;
     filled -= start;
     start = 0;
     next = 0;
@@ -93,6 +95,11 @@ public final class Lines {
   /** The number of the current line, from 1, blank lines included. */
   public long number() {
     return number;
+  }
+
+  /** How many bytes of the stream come before the current line. */
+  public long offset() {
+    return discarded + start;
   }
 
   /** A copy of the current line, without its line break. */

@@ -11,7 +11,7 @@ public final class Model {
   /** Finds a partition with a high score. Fitting calls it between estimates. */
   public interface Search {
     /** For each single-mention summary, the index of its entity. The summaries stay unchanged. */
-    int[] partition(List<Summary> mentions);
+    int[] partition(Model model, List<Summary> mentions);
   }
 
   private final long corpusSize;

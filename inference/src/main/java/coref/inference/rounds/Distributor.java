@@ -1,20 +1,33 @@
 package coref.inference.rounds;
 
+import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import coref.model.Model;
 import java.util.List;
 
 /** Drives the stages of an epoch. It sees tallies and a bounded sample, never the corpus. */
 public final class Distributor {
-  /** The new resolution, the whole epoch's counts, and those of each round. */
+  /** The new resolution, the whole epoch's {@link Counts}, and those of each round. */
   public record Outcome(Resolution resolution, Tally totals, List<Tally> rounds) {}
 
   private final Models models;
+  private final Settings settings;
+  private final Model given;
+  private final Refitting refitting;
 
   public Distributor(Models models) {
+    this(models, Settings.STANDARD, null);
+  }
+
+  /** With a model given, none is ever fitted. */
+  public Distributor(Models models, Settings settings, Model given) {
     this.models = models;
+    this.settings = settings;
+    this.given = given;
+    this.refitting = new Refitting(models, settings);
   }
 
   /**
@@ -24,6 +37,41 @@ public final class Distributor {
    * @param refit whether to begin a refit although the corpus has not outgrown its model
    */
   public Outcome advance(Workers workers, Resolution previous, Source source, boolean refit) {
-    throw new UnsupportedOperationException(models.toString());
+    workers.run(new Read(source));
+    Tally totals = workers.run(new Admit(previous.generation()));
+    long epoch = previous.epoch() + 1;
+    long mentions = previous.mentions() + totals.get(Counts.ADDED);
+    if (mentions == 0) {
+      return new Outcome(previous, totals, List.of());
+    }
+
+    State state =
+        given == null
+            ? refitting.beforeSearch(workers, previous, mentions, refit)
+            : new State(refitting.save(given), previous.generation(), previous.score(), null);
+    Context context =
+        new Context(epoch, 0, settings, models, state.model().address(), state.generation(), false);
+    List<Tally> rounds = Rounds.search(workers, context, state.review());
+    rounds.forEach(totals::add);
+    long score = state.score() + totals.get(Counts.GAIN);
+    state = new State(state.model(), state.generation(), score, state.refit());
+    if (given == null) {
+      state = refitting.afterSearch(workers, previous, state, mentions, refit);
+    }
+
+    long restless = totals.get(Counts.RESTLESS);
+    Resolution resolution =
+        new Resolution(
+            epoch,
+            mentions,
+            previous.entities() + totals.get(Counts.ENTITIES),
+            state.score(),
+            previous.conflicts() + totals.get(Counts.CONFLICTS),
+            state.model(),
+            state.generation(),
+            restless,
+            state.refit(),
+            restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled());
+    return new Outcome(resolution, totals, rounds);
   }
 }

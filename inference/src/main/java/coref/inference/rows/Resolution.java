@@ -2,16 +2,20 @@ package coref.inference.rows;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the distributor knows of a resolved corpus, beside the shards' rows. A snapshot records it.
  *
+ * @param epoch how many epochs made it
  * @param model the model that {@code score} is under, or null while there are no mentions
  * @param generation which of the two sets of tables is in use: a refit builds the other
  * @param restless how many entities the search has still to look at
  * @param refit the refit under way, or null
+ * @param mentionsWhenSettled how many mentions the last settled resolution had
  */
 public record Resolution(
+    long epoch,
     long mentions,
     long entities,
     long score,
@@ -19,18 +23,48 @@ public record Resolution(
     Fitted model,
     int generation,
     long restless,
-    Refit refit)
+    Refit refit,
+    long mentionsWhenSettled)
     implements Serializable {
 
-  public static final Resolution EMPTY = new Resolution(0, 0, 0, 0, null, 0, 0, null);
+  public static final Resolution EMPTY = new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0);
 
-  /**
-   * A saved model: its version, where it is kept, and the mentions there were when it was fitted.
-   */
+  /** A saved model: its version, where it is kept, and how many mentions it was fitted to. */
   public record Fitted(String version, String address, long corpusSize) implements Serializable {}
 
-  /** A new model, how far the corpus has been rescored under it, and that part's score. */
-  public record Refit(Fitted model, long nextKey, long score) implements Serializable {}
+  /**
+   * How far a refit has come.
+   *
+   * @param model the new model, while rescoring
+   * @param slice the next to rescore or to review
+   * @param score of what has been rescored
+   */
+  public record Refit(Phase phase, Fitted model, Slice slice, long score) implements Serializable {}
+
+  /** The steps of a refit, in order. The old model is in use until the rescoring is complete. */
+  public enum Phase {
+    FITTING,
+    RESCORING,
+    REVIEWING
+  }
+
+  /** One of a number of equal shares of the corpus, of which an epoch takes one. */
+  public record Slice(int index, int of) implements Serializable {
+    /** Where this share of the numbers from 0 to {@code span} begins. */
+    public long first(long span) {
+      return span / of * index;
+    }
+
+    /** The last number in it. */
+    public long last(long span) {
+      return index == of - 1 ? span : span / of * (index + 1) - 1;
+    }
+
+    /** The slice after this, or null. */
+    public Slice next() {
+      return index == of - 1 ? null : new Slice(index + 1, of);
+    }
+  }
 
   /** Whether the search had no work left. If it had, another epoch follows, mentions or not. */
   public boolean settled() {
@@ -39,9 +73,9 @@ public record Resolution(
 
   /** The addresses of the models that have to be kept with this snapshot. */
   public List<String> modelAddresses() {
-    if (model == null) {
-      return List.of();
-    }
-    return refit == null ? List.of(model.address) : List.of(model.address, refit.model.address);
+    return Stream.concat(
+            Stream.ofNullable(model), Stream.ofNullable(refit == null ? null : refit.model))
+        .map(Fitted::address)
+        .toList();
   }
 }

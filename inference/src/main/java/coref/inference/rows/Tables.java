@@ -28,6 +28,9 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
   /** Handle to {@link Change}, for each mention that this epoch added, revised or reassigned. */
   public static final Table CHANGES = new Table(4, "changes", Kind.SCRATCH);
 
+  /** Entity id to the keys by which it has candidates that no round has scored yet. */
+  public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
+
   public static Tables of(int generation) {
     int first = 16 + 4 * generation;
     return new Tables(

@@ -1,0 +1,37 @@
+package coref.cli;
+
+import java.io.PrintWriter;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.TimeUnit;
+
+/** Says every few seconds what long work is doing. Short work stays silent. */
+final class Progress implements AutoCloseable {
+  private static final long EVERY_MILLIS = 3000;
+
+  private final Timer timer = new Timer("progress", true);
+  private volatile String activity = "starting";
+
+  Progress(PrintWriter err) {
+    long start = System.nanoTime();
+    TimerTask say =
+        new TimerTask() {
+          @Override
+          public void run() {
+            err.printf(
+                "%4d s  %s%n", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start), activity);
+            err.flush();
+          }
+        };
+    timer.schedule(say, EVERY_MILLIS, EVERY_MILLIS);
+  }
+
+  void doing(String activity) {
+    this.activity = activity;
+  }
+
+  @Override
+  public void close() {
+    timer.cancel();
+  }
+}

@@ -1,0 +1,19 @@
+package coref.inference.rounds;
+
+/** The kinds of message. Each is laid out beside the code that reads it. */
+final class Channels {
+  static final int MENTIONS = 0;
+  static final int ARRIVALS = 1;
+  static final int REVISIONS = 2;
+  static final int POSTINGS = 3;
+  static final int PAIRS = 4;
+  static final int OFFERS = 5;
+  static final int EDGES = 6;
+  static final int VISITS = 7;
+  static final int ENTITIES = 8;
+  static final int ASSIGNMENTS = 9;
+  static final int PAGE_REMOVALS = 10;
+  static final int PAGE_MOVES = 11;
+
+  private Channels() {}
+}

@@ -1,0 +1,51 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Rows;
+import coref.model.Hashes;
+import coref.model.Model;
+import java.io.Serializable;
+
+/**
+ * What every stage of a round is told.
+ *
+ * @param rescoring whether these are the tables that a refit is filling, which nobody reads yet
+ */
+record Context(
+    long epoch,
+    int round,
+    Settings settings,
+    Models models,
+    String modelAddress,
+    int generation,
+    boolean rescoring)
+    implements Serializable {
+
+  Context nextRound() {
+    return new Context(epoch, round + 1, settings, models, modelAddress, generation, rescoring);
+  }
+
+  Model model() {
+    return models.load(modelAddress);
+  }
+
+  Tables tables() {
+    return Tables.of(generation);
+  }
+
+  /** Randomness that is the same whenever, and wherever, this round meets the key. */
+  long seed(long key) {
+    return Hashes.of(Hashes.of(settings.seed(), key), Hashes.of(epoch, round));
+  }
+
+  StoredEntity entity(long id, byte[] row, Model model) {
+    return StoredEntity.fromRow(id, row, model, epoch);
+  }
+
+  /** The entity at its home, or null. */
+  StoredEntity load(long id, Rows home, Model model) {
+    byte[] row = home.get(tables().entities(), id);
+    return row == null ? null : entity(id, row, model);
+  }
+}

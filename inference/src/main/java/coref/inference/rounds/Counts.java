@@ -1,0 +1,46 @@
+package coref.inference.rounds;
+
+import coref.inference.sampler.Effort;
+import coref.inference.stage.Tally;
+
+/** The names of what the stages tally. */
+public final class Counts {
+  /** Mentions whose id is new. */
+  public static final String ADDED = "added";
+
+  public static final String REVISED = "revised";
+  public static final String CONFLICTS = "conflicts";
+
+  /** The change in the number of entities. */
+  public static final String ENTITIES = "entities";
+
+  /** The change in the score. */
+  public static final String GAIN = "gain";
+
+  public static final String PROPOSALS = "proposals";
+  public static final String ACCEPTED = "accepted";
+  public static final String WORK = "work";
+
+  /** Pairs of entities that share a key, once for each key. */
+  public static final String PAIRS = "pairs";
+
+  /** Pairs that were scored. */
+  public static final String OFFERS = "offers";
+
+  /** Pairs with something to gain. */
+  public static final String EDGES = "edges";
+
+  /** Mentions whose entity left its home for a round. */
+  public static final String MOVED_MENTIONS = "moved_mentions";
+
+  static final String RESTLESS = "restless";
+  static final String PAGES_MOVED = "pages_moved";
+
+  private Counts() {}
+
+  static void add(Effort effort, Tally tally) {
+    tally.add(PROPOSALS, effort.proposals());
+    tally.add(ACCEPTED, effort.accepted());
+    tally.add(WORK, effort.work());
+  }
+}

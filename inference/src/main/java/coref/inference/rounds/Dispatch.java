@@ -1,0 +1,90 @@
+package coref.inference.rounds;
+
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Change;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.Hashes;
+import coref.model.Model;
+import coref.model.Summary;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Summarizes the admitted mentions. A new one goes to a home chosen by its name, and a revised one
+ * to its entity. Text never moves again.
+ *
+ * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and
+ * it can tell a hot name by counting its own. A hot name is divided by a further key, and a hot
+ * further key at random. Shards may judge differently: scored edges mend every cut.
+ */
+record Dispatch(Context context) implements Stage {
+  /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
+  private static final int GROUP = 4096;
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Model model = context.model();
+    Lookup lookup = new Lookup(shard, context.tables());
+    List<Arrival> arrivals = new ArrayList<>();
+    shard.scan(
+        Tables.CHANGES,
+        (handle, row) -> {
+          Change change = Change.fromRow(row);
+          Summary summary = model.summarize(lookup.mention(handle));
+          if (change.before() == null) {
+            arrivals.add(Arrival.of(handle, summary));
+          } else {
+            Assignment now = lookup.assignment(handle);
+            Revision.withdraw(now, handle, model.summarize(change.replaced()), mail);
+            Revision.place(now.entity(), handle, summary, mail);
+          }
+          return true;
+        });
+    long[] homes = homes(arrivals, shard.sharding());
+    for (int i = 0; i < homes.length; i++) {
+      arrivals.get(i).send(homes[i], mail);
+    }
+  }
+
+  private long[] homes(List<Arrival> arrivals, Sharding sharding) {
+    if (context.settings().placement() == Settings.Placement.RANDOM) {
+      return arrivals.stream()
+          .mapToLong(arrival -> Scatter.randomOwner(arrival.handle(), context, sharding))
+          .toArray();
+    }
+    long[] homes = arrivals.stream().mapToLong(Arrival::nameKey).toArray();
+    long share = Math.max(GROUP, homes.length / 50);
+    long hot = Math.max(4, share / sharding.shards());
+    Long2IntOpenHashMap counts = count(homes);
+    for (int i = 0; i < homes.length; i++) {
+      if (counts.get(homes[i]) > hot) {
+        homes[i] = Hashes.of(homes[i], arrivals.get(i).furtherKey());
+      }
+    }
+    counts = count(homes);
+    for (int i = 0; i < homes.length; i++) {
+      long count = counts.get(homes[i]);
+      if (count > hot) {
+        long pieces = 2 * Long.highestOneBit(Math.max(1, count * sharding.shards() / share));
+        homes[i] = Hashes.of(homes[i], arrivals.get(i).handle() % pieces);
+      }
+      homes[i] = Sharding.key(homes[i]);
+    }
+    return homes;
+  }
+
+  private static Long2IntOpenHashMap count(long[] keys) {
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(keys.length);
+    for (long key : keys) {
+      counts.addTo(key, 1);
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,47 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.sampler.Effort;
+import coref.inference.sampler.OwnedEntities;
+import coref.inference.sampler.Sampler;
+import coref.inference.sampler.Tactics;
+import coref.inference.stage.Workers;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.Summary;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Fits a model to the shards' mentions, with the sampler as its search. */
+public final class Fitting {
+  private Fitting() {}
+
+  static Sample survey(Workers workers) {
+    Sample sample = new Sample(1);
+    workers.run(new Survey()).notes().forEach(sample::merge);
+    return sample;
+  }
+
+  public static Model fit(Sample sample) {
+    return Model.fit(sample, Fitting::partition);
+  }
+
+  /** One worker owns every mention. */
+  public static int[] partition(Model model, List<Summary> mentions) {
+    List<List<Part>> singletons = new ArrayList<>(mentions.size());
+    mentions.forEach(mention -> singletons.add(List.of(Part.arrival(singletons.size(), mention))));
+    OwnedEntities entities = new OwnedEntities(model, singletons);
+    Sampler sampler = new Sampler(entities, Tactics.STANDARD, 0, new Effort());
+    sampler.anneal();
+    sampler.settle();
+    int[] entityOf = new int[mentions.size()];
+    int entity = 0;
+    for (int[] members : entities.partition()) {
+      for (int member : members) {
+        entityOf[member] = entity;
+      }
+      entity++;
+    }
+    return entityOf;
+  }
+}

@@ -1,0 +1,94 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rounds.Owner.SuperEntity;
+import coref.inference.rows.Resolution.Slice;
+import coref.inference.rows.Tables;
+import coref.inference.sampler.Sampler;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.ByteReader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * The first sampling of an epoch. The new mentions of each name are annealed into entities. Old
+ * entities are looked at if one of their mentions was revised, if the last epoch left them
+ * restless, or if it is their turn to be reviewed under a new model.
+ *
+ * @param review which entities to review, or null
+ */
+record Gather(Context context, Slice review) implements Stage {
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Owner owner = new Owner(context, shard, mail);
+    Long2ObjectMap<LongPredicate> restless = restless(shard);
+    Revision.receive(mail)
+        .drain(
+            (entity, revisions) -> {
+              restless.remove(entity);
+              revise(owner.load(entity), revisions, owner, mail);
+            });
+    restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), owner));
+    Arrival.receive(mail).drain((home, arrivals) -> resolve(home, arrivals, owner));
+    owner.report(tally);
+  }
+
+  /** The entities to look at again, and by which keys. */
+  private Long2ObjectMap<LongPredicate> restless(Shard shard) {
+    Long2ObjectMap<LongPredicate> restless = new Long2ObjectRBTreeMap<>();
+    shard.scan(
+        Tables.RESTLESS,
+        (entity, row) -> {
+          restless.put(entity, new LongOpenHashSet(new ByteReader(row).longs())::contains);
+          return true;
+        });
+    if (!restless.isEmpty()) {
+      shard.clear(Tables.RESTLESS);
+    }
+    if (review != null) {
+      long first = shard.sharding().firstKey(shard.index());
+      long span = shard.sharding().lastKey(shard.index()) - first;
+      shard.scan(
+          context.tables().entities(),
+          first + review.first(span),
+          first + review.last(span),
+          (entity, row) -> {
+            restless.put(entity, key -> true);
+            return true;
+          });
+    }
+    return restless;
+  }
+
+  /** A revised mention starts alone, since it may have become someone else's. */
+  private static void revise(StoredEntity entity, List<Revision> all, Owner owner, Mail mail) {
+    owner.discount(entity);
+    List<List<Part>> start = new ArrayList<>();
+    start.add(Revision.remaining(entity, all, owner.model(), mail));
+    start.removeIf(List::isEmpty);
+    Revision.placed(entity.id(), all, owner.model(), mail).forEach(p -> start.add(List.of(p)));
+    owner.sample(
+        new SuperEntity(entity.id(), List.of(entity), start, true, key -> true),
+        Sampler::reconsiderAll);
+  }
+
+  private static void revisit(long id, LongPredicate probes, Owner owner) {
+    owner.sample(SuperEntity.of(id, List.of(owner.load(id)), probes), Sampler::reconsiderAll);
+  }
+
+  private static void resolve(long home, List<Arrival> arrivals, Owner owner) {
+    arrivals.sort(Comparator.comparingLong(Arrival::handle));
+    List<List<Part>> singletons = new ArrayList<>(arrivals.size());
+    arrivals.forEach(arrival -> singletons.add(List.of(arrival.toPart(owner.model()))));
+    owner.sample(new SuperEntity(home, List.of(), singletons, false, key -> true), Sampler::anneal);
+  }
+}

@@ -1,0 +1,102 @@
+package coref.inference.rounds;
+
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Change;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Tally;
+import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+
+/**
+ * What an owner tells other shards: an entity's new row or its end, and where mentions now belong.
+ * The stage after the owner's applies them. A page that moved takes one stage more, since only the
+ * page's shard knows its mentions.
+ */
+final class Outcomes {
+  private Outcomes() {}
+
+  static void store(long entity, byte[] row, Mail mail) {
+    mail.send(Channels.ENTITIES, entity).fixed64(entity).bytes(row);
+  }
+
+  /** With {@link Ids#NONE} for a successor, no redirect is left. */
+  static void retire(long entity, long successor, Mail mail) {
+    mail.send(Channels.ENTITIES, entity).fixed64(entity).bytes(new byte[0]).signed(successor);
+  }
+
+  static void assign(long handle, Assignment assignment, Mail mail) {
+    mail.send(Channels.ASSIGNMENTS, handle).fixed64(handle).bytes(assignment.toRow());
+  }
+
+  static void removeFromPage(long page, long handle, Mail mail) {
+    mail.send(Channels.PAGE_REMOVALS, page).fixed64(page).fixed64(handle);
+  }
+
+  static void movePage(long page, long entity, Mail mail) {
+    mail.send(Channels.PAGE_MOVES, page).fixed64(page).fixed64(entity);
+  }
+
+  static void apply(Context context, Shard shard, Mail mail, Tally tally) {
+    Lookup lookup = new Lookup(shard, context.tables());
+    applyEntities(lookup.tables(), shard, mail);
+    applyPages(lookup, shard, mail, tally);
+    Groups<byte[]> assignments = new Groups<>();
+    mail.receive(Channels.ASSIGNMENTS, in -> assignments.add(in.fixed64(), in.bytes()));
+    assignments.drain(
+        (handle, rows) -> {
+          if (!context.rescoring() && shard.get(Tables.CHANGES, handle) == null) {
+            shard.put(Tables.CHANGES, handle, new Change(lookup.assignment(handle), null).toRow());
+          }
+          // A mention has one owner at a time, whose last word holds.
+          shard.put(lookup.tables().assignments(), handle, rows.get(rows.size() - 1));
+        });
+  }
+
+  private static void applyEntities(Tables tables, Shard shard, Mail mail) {
+    mail.receive(
+        Channels.ENTITIES,
+        in -> {
+          long entity = in.fixed64();
+          byte[] row = in.bytes();
+          if (row.length > 0) {
+            shard.put(tables.entities(), entity, row);
+            return;
+          }
+          shard.delete(tables.entities(), entity);
+          long successor = in.signed();
+          if (successor != Ids.NONE) {
+            shard.put(Tables.REDIRECTS, entity, new ByteWriter().fixed64(successor).toBytes());
+          }
+        });
+  }
+
+  private static void applyPages(Lookup lookup, Shard shard, Mail mail, Tally tally) {
+    Groups<Long> removals = new Groups<>();
+    mail.receive(Channels.PAGE_REMOVALS, in -> removals.add(in.fixed64(), in.fixed64()));
+    removals.drain(
+        (page, handles) -> {
+          LongOpenHashSet gone = new LongOpenHashSet(handles);
+          long[] left = Arrays.stream(lookup.page(page)).filter(h -> !gone.contains(h)).toArray();
+          if (left.length == 0) {
+            shard.delete(lookup.tables().pages(), page);
+          } else {
+            shard.put(lookup.tables().pages(), page, new ByteWriter().longs(left).toBytes());
+          }
+        });
+    mail.receive(
+        Channels.PAGE_MOVES,
+        in -> {
+          long page = in.fixed64();
+          Assignment assignment = new Assignment(in.fixed64(), page);
+          for (long handle : lookup.page(page)) {
+            assign(handle, assignment, mail);
+          }
+          tally.add(Counts.PAGES_MOVED, 1);
+        });
+  }
+}

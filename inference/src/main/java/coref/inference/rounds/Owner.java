@@ -1,0 +1,183 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Lineage;
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Sealing;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Tables;
+import coref.inference.sampler.Effort;
+import coref.inference.sampler.OwnedEntities;
+import coref.inference.sampler.Sampler;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Tally;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Model;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+
+/** One worker in one stage: samples super-entities one after another, and sends the outcomes. */
+final class Owner {
+  private final Context context;
+  private final Model model;
+  private final Tables tables;
+  private final Shard shard;
+  private final Mail mail;
+  private final Effort effort = new Effort();
+  private final LongSet minted = new LongOpenHashSet();
+  private long gain;
+  private long entitiesMade;
+
+  /**
+   * Entities that are sampled together.
+   *
+   * @param host a key of this shard; new ids are made beside it
+   * @param before the stored entities that it consists of
+   * @param start their parts and any new ones, as the search finds them
+   * @param rewrite whether the parts differ from the stored ones even if none moves
+   * @param probes keys to look for candidates by, besides those of the parts that move
+   */
+  record SuperEntity(
+      long host,
+      List<StoredEntity> before,
+      List<List<Part>> start,
+      boolean rewrite,
+      LongPredicate probes) {
+
+    static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
+      List<List<Part>> start = entities.stream().map(StoredEntity::parts).toList();
+      return new SuperEntity(host, entities, start, false, probes);
+    }
+  }
+
+  Owner(Context context, Shard shard, Mail mail) {
+    this.context = context;
+    this.model = context.model();
+    this.tables = context.tables();
+    this.shard = shard;
+    this.mail = mail;
+  }
+
+  Model model() {
+    return model;
+  }
+
+  /** The stored entity, or null. */
+  StoredEntity load(long id) {
+    return context.load(id, shard, model);
+  }
+
+  /** Counts the score of an entity as it is, before {@link Revision} changes its summaries. */
+  void discount(StoredEntity entity) {
+    gain -= StoredEntity.sum(model, entity.parts()).score();
+  }
+
+  /** Lets {@code opening} begin the search, settles it, and records what came out. */
+  void sample(SuperEntity group, Consumer<Sampler> opening) {
+    List<List<Part>> after = group.start;
+    if (after.size() > 1 || after.get(0).size() > 1) {
+      OwnedEntities entities = new OwnedEntities(model, group.start);
+      gain -= group.rewrite ? 0 : entities.score();
+      Sampler sampler =
+          new Sampler(entities, context.settings().tactics(), context.seed(group.host), effort);
+      opening.accept(sampler);
+      sampler.settle();
+      gain += entities.score();
+      after = entities.entities();
+    } else if (group.rewrite) {
+      gain += after.get(0).get(0).summary().score();
+    }
+    record(group, after);
+  }
+
+  /** Records the parts as they are, with no search. */
+  void keep(SuperEntity group) {
+    group.start.forEach(parts -> gain += StoredEntity.sum(model, parts).score());
+    record(group, group.start);
+  }
+
+  void report(Tally tally) {
+    tally.add(Counts.GAIN, gain);
+    tally.add(Counts.ENTITIES, entitiesMade);
+    Counts.add(effort, tally);
+  }
+
+  private void record(SuperEntity group, List<List<Part>> after) {
+    Lineage lineage = new Lineage(group.before, after);
+    entitiesMade += after.size() - group.before.size();
+    for (Lineage.Retired retired : lineage.retired()) {
+      StoredEntity entity = retired.entity();
+      boolean redirects = entity.published() && !context.rescoring();
+      Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
+      Postings.update(context, entity, null, key -> false, group.host, mail);
+    }
+    for (int heir = 0; heir < after.size(); heir++) {
+      record(group, lineage.forebear(heir), after.get(heir));
+    }
+  }
+
+  private void record(SuperEntity group, StoredEntity forebear, List<Part> parts) {
+    long id = forebear == null ? mint(group.host, parts.get(0)) : forebear.id();
+    List<Part> joined = new ArrayList<>();
+    for (Part part : parts) {
+      if (part.entity() != id) {
+        joined.add(part);
+        assign(part, id);
+      }
+    }
+    boolean shrank = forebear != null && parts.size() - joined.size() < forebear.parts().size();
+    if (joined.isEmpty() && !shrank && !group.rewrite) {
+      Postings.update(context, forebear, forebear, group.probes, group.host, mail);
+      return;
+    }
+    List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
+    StoredEntity entity = new StoredEntity(id, forebear != null && forebear.published(), sealed);
+    Outcomes.store(id, entity.toRow(context.epoch()), mail);
+    // An entity that lost parts may now suit any neighbour; one that gained, those of the gain.
+    long[] brought = StoredEntity.keysOf(joined);
+    LongPredicate probes =
+        key -> shrank || group.probes.test(key) || Arrays.binarySearch(brought, key) >= 0;
+    Postings.update(context, forebear, entity, probes, group.host, mail);
+  }
+
+  private void assign(Part part, long entity) {
+    if (part.isSealed()) {
+      part.pages().forEach(page -> Outcomes.movePage(page.id(), entity, mail));
+    } else {
+      Outcomes.assign(part.handle(), new Assignment(entity, Ids.NONE), mail);
+    }
+  }
+
+  private long writePage(SuperEntity group, long entity, long[] handles) {
+    long page = Sharding.beside(group.host, Hashes.of(handles[0], context.epoch()));
+    while (shard.get(tables.pages(), page) != null) {
+      page = Sharding.beside(page, page + 1);
+    }
+    shard.put(tables.pages(), page, new ByteWriter().longs(handles).toBytes());
+    for (long handle : handles) {
+      Outcomes.assign(handle, new Assignment(entity, page), mail);
+    }
+    return page;
+  }
+
+  /** An id at home here, that is not in use and was never retired. */
+  private long mint(long host, Part first) {
+    long name = first.isSealed() ? first.pages().get(0).id() : first.handle();
+    long id = Sharding.beside(host, context.seed(name));
+    while (shard.get(tables.entities(), id) != null
+        || shard.get(Tables.REDIRECTS, id) != null
+        || !minted.add(id)) {
+      id = Sharding.beside(id, id + 1);
+    }
+    return id;
+  }
+}

@@ -1,0 +1,138 @@
+package coref.inference.rounds;
+
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
+import coref.inference.rows.Resolution.Slice;
+import coref.inference.stage.Workers;
+import coref.model.Model;
+import coref.model.Sample;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the model fit for the corpus, without stopping the epochs.
+ *
+ * <p>A refit has three phases. The model is fitted on a sample, beside the epochs. Each epoch then
+ * rescores one slice of the corpus into the other generation's tables, and the last one switches to
+ * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
+ * tiny, or that this epoch has more than doubled, goes through all of it at once.
+ */
+final class Refitting {
+  /** Growth since the fit that calls for another: at once, or at the first pause in ingest. */
+  private static final double GROWTH_WHILE_BUSY = 4;
+
+  private static final double GROWTH = 2;
+
+  /** A load that grows the corpus this much ends in a refit, so that many days need none. */
+  private static final double GROWTH_IN_ONE_LOAD = 1.25;
+
+  private static final long TINY = 10_000;
+
+  private final Models models;
+  private final Settings settings;
+
+  /** Lost with the distributor, whose successor fits again. */
+  private CompletableFuture<Model> fitting;
+
+  /** The model in use, its tables, the score under it, and the refit under way or null. */
+  record State(Fitted model, int generation, long score, Refit refit) {
+    State with(Refit refit) {
+      return new State(model, generation, score, refit);
+    }
+
+    /** The entities to review in this epoch, or null. */
+    Slice review() {
+      return is(Phase.REVIEWING) ? refit.slice() : null;
+    }
+
+    boolean is(Phase phase) {
+      return refit != null && refit.phase() == phase;
+    }
+  }
+
+  Refitting(Models models, Settings settings) {
+    this.models = models;
+    this.settings = settings;
+  }
+
+  Fitted save(Model model) {
+    return new Fitted(model.version(), models.save(model), model.corpusSize());
+  }
+
+  /** Runs after the epoch's mentions are admitted, and before they are resolved. */
+  State beforeSearch(Workers workers, Resolution previous, long mentions, boolean requested) {
+    State state =
+        new State(previous.model(), previous.generation(), previous.score(), previous.refit());
+    if (state.model == null) {
+      return new State(save(Fitting.fit(Fitting.survey(workers))), 0, 0, null);
+    }
+    boolean cheap = previous.mentions() <= Math.max(TINY, mentions / 2);
+    if (!cheap || !(requested || isOutgrown(state.model, previous, mentions))) {
+      return state;
+    }
+    fitting = null;
+    if (state.is(Phase.RESCORING)) {
+      workers.run(new Discard(1 - state.generation));
+    }
+    Fitted model = save(Fitting.fit(Fitting.survey(workers)));
+    Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
+    return rescore(workers, state.with(refit), previous.epoch() + 1, false);
+  }
+
+  /** Runs after the search: takes a refit one step on, and begins one if it is due. */
+  State afterSearch(
+      Workers workers, Resolution previous, State state, long mentions, boolean requested) {
+    if (state.is(Phase.REVIEWING)) {
+      Slice next = state.review().next();
+      state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
+    }
+    boolean justFitted = !state.model.equals(previous.model());
+    boolean urgent =
+        (requested && !justFitted) || mentions >= GROWTH_WHILE_BUSY * state.model.corpusSize();
+    if ((state.refit == null && isOutgrown(state.model, previous, mentions))
+        || (urgent && !state.is(Phase.RESCORING))) {
+      state = state.with(new Refit(Phase.FITTING, null, null, 0));
+    }
+    if (state.is(Phase.FITTING)) {
+      state = fit(workers, state, mentions, urgent, mentions == previous.mentions());
+    }
+    return state.is(Phase.RESCORING) ? rescore(workers, state, previous.epoch() + 1, true) : state;
+  }
+
+  private static boolean isOutgrown(Fitted model, Resolution previous, long mentions) {
+    long beforeLoad = Math.max(model.corpusSize(), previous.mentionsWhenSettled());
+    return mentions >= Math.min(GROWTH * model.corpusSize(), GROWTH_IN_ONE_LOAD * beforeLoad);
+  }
+
+  private State fit(Workers workers, State state, long mentions, boolean urgent, boolean paused) {
+    if (fitting == null && (urgent || paused)) {
+      Sample sample = Fitting.survey(workers);
+      fitting = CompletableFuture.supplyAsync(() -> Fitting.fit(sample));
+    }
+    if (fitting == null || !(paused || fitting.isDone())) {
+      return state;
+    }
+    CompletableFuture<Model> fitted = fitting;
+    fitting = null;
+    long perSlice = settings.sliceMentions() * workers.sharding().shards();
+    Slice first = new Slice(0, Math.toIntExact((mentions + perSlice - 1) / perSlice));
+    return state.with(new Refit(Phase.RESCORING, save(fitted.join()), first, 0));
+  }
+
+  private State rescore(Workers workers, State state, long epoch, boolean dispatched) {
+    Refit refit = state.refit;
+    int other = 1 - state.generation;
+    Context context = new Context(epoch, 0, settings, models, refit.model().address(), other, true);
+    workers.run(new Mirror(context, refit.slice(), dispatched));
+    long score = refit.score() + workers.run(new Rebuild(context)).get(Counts.GAIN);
+    workers.run(new Probe(context));
+    Slice next = refit.slice().next();
+    if (next != null) {
+      return state.with(new Refit(Phase.RESCORING, refit.model(), next, score));
+    }
+    workers.run(new Discard(state.generation));
+    Slice first = new Slice(0, refit.slice().of());
+    return new State(refit.model(), other, score, new Refit(Phase.REVIEWING, null, first, 0));
+  }
+}

@@ -1,0 +1,91 @@
+package coref.inference.rounds;
+
+import coref.inference.rows.Resolution.Slice;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The search of one epoch: a first sampling by name, then rounds until they stop paying. */
+final class Rounds {
+  /** Attaching a mention, the merge that it brings about, and what follows from that. */
+  private static final int ALWAYS_WORTHWHILE = 3;
+
+  /** Later rounds go on while each gains this share of all that the epoch has gained. */
+  private static final double WORTHWHILE_SHARE = 1e-4;
+
+  private final Workers workers;
+  private final List<Tally> rounds = new ArrayList<>();
+  private Context context;
+
+  private Rounds(Workers workers, Context context) {
+    this.workers = workers;
+    this.context = context;
+  }
+
+  /** Returns the tally of the first sampling, and of each round after it. */
+  static List<Tally> search(Workers workers, Context context, Slice review) {
+    Rounds search = new Rounds(workers, context);
+    search.rounds.add(new Tally());
+    search.run(new Dispatch(context));
+    search.run(new Gather(context, review));
+    if (context.settings().placement() == Settings.Placement.EDGES) {
+      search.followEdges();
+    } else {
+      search.scatter();
+    }
+    return search.rounds;
+  }
+
+  private void followEdges() {
+    while (true) {
+      Tally probed = run(new Probe(context));
+      boolean worthwhile = probed.get(Counts.PAIRS) > 0 && isWorthwhile();
+      if (!worthwhile || context.round() == context.settings().rounds()) {
+        if (worthwhile || probed.get(Counts.PAGES_MOVED) > 0) {
+          run(new Finish(context, worthwhile));
+        }
+        return;
+      }
+      beginRound();
+      run(new Offer(context));
+      if (run(new Score(context)).get(Counts.EDGES) == 0) {
+        return;
+      }
+      run(new Place(context));
+      run(new Own(context));
+    }
+  }
+
+  private void scatter() {
+    while (context.round() < context.settings().rounds()) {
+      beginRound();
+      run(new Scatter(context));
+      run(new Own(context));
+    }
+    run(new Finish(context, false));
+    run(new Finish(context, false));
+  }
+
+  private boolean isWorthwhile() {
+    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
+    return context.round() < ALWAYS_WORTHWHILE
+        || current().get(Counts.GAIN) > WORTHWHILE_SHARE * gained;
+  }
+
+  private void beginRound() {
+    context = context.nextRound();
+    rounds.add(new Tally());
+  }
+
+  private Tally current() {
+    return rounds.get(rounds.size() - 1);
+  }
+
+  private Tally run(Stage stage) {
+    Tally tally = workers.run(stage);
+    current().add(tally);
+    return tally;
+  }
+}

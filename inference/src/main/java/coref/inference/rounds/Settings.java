@@ -1,0 +1,32 @@
+package coref.inference.rounds;
+
+import coref.inference.sampler.Tactics;
+import java.io.Serializable;
+
+/**
+ * How an epoch searches.
+ *
+ * @param rounds the most rounds in one epoch; what is left then is carried to the next
+ * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
+ */
+public record Settings(
+    long seed, Tactics tactics, Placement placement, int rounds, long sliceMentions)
+    implements Serializable {
+
+  public static final Settings STANDARD =
+      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 200_000);
+
+  /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
+  public enum Placement {
+    /** By name at first, then in super-entities along scored edges. */
+    EDGES,
+    /** By name at first, then at random: no super-entities. */
+    NAMES,
+    /** At random in every round, as in the paper. */
+    RANDOM
+  }
+
+  public Settings withSeed(long seed) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions);
+  }
+}

@@ -1,0 +1,121 @@
+package coref.inference.sampler;
+
+import coref.inference.sampler.OwnedEntities.Entity;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The queue of what changed: parts that may want to move, and entities that may want to merge or to
+ * come apart. When it is empty the entities have settled.
+ */
+final class Agenda {
+  /** A move in a block this small may change the mind of everyone else in it. */
+  private static final int SMALL_BLOCK = 6;
+
+  private final OwnedEntities entities;
+  private final KeyIndex index;
+  private final IntArrayFIFOQueue parts = new IntArrayFIFOQueue();
+  private final boolean[] queued;
+  private final boolean[] unsure;
+  private final Queue<Entity> merges = new ArrayDeque<>();
+  private final Queue<Entity> splits = new ArrayDeque<>();
+
+  Agenda(OwnedEntities entities, KeyIndex index) {
+    this.entities = entities;
+    this.index = index;
+    this.queued = new boolean[entities.parts()];
+    this.unsure = new boolean[entities.parts()];
+  }
+
+  /** Notes a part that is new where it is, and so its entity. */
+  void arrived(int part) {
+    unsure[part] = true;
+    add(part);
+    add(entities.entityOf(part));
+  }
+
+  /** Notes what a move that was made may have unsettled. */
+  void moved(Move move, Entity source, Entity target) {
+    add(source);
+    add(target);
+    for (int i = 0; i < Math.min(move.parts.size(), SMALL_BLOCK); i++) {
+      int part = move.parts.getInt(i);
+      unsure[part] = true;
+      for (int block : index.blocksOf(part)) {
+        int[] members = index.members(block);
+        for (int j = 0; members.length <= SMALL_BLOCK && j < members.length; j++) {
+          if (entities.entityOf(members[j]) != target) {
+            add(members[j]);
+          }
+        }
+      }
+    }
+  }
+
+  /** The next part to visit, or -1. */
+  int nextPart() {
+    if (parts.isEmpty()) {
+      return -1;
+    }
+    int part = parts.dequeueInt();
+    queued[part] = false;
+    return part;
+  }
+
+  /** The next entity that may want to merge, or null. */
+  Entity nextToMerge() {
+    for (Entity entity; (entity = merges.poll()) != null; ) {
+      entity.awaitsMerges = false;
+      if (entity.parts.size() > 1) {
+        return entity;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The next entity that may want to come apart, or null. If its size has changed by a third, its
+   * parts are visited again: that keeps the visits of a growing entity linear in its size.
+   */
+  Entity nextToSplit() {
+    for (Entity entity; (entity = splits.poll()) != null; ) {
+      entity.awaitsSplits = false;
+      if (entity.parts.size() > 1) {
+        long size = entity.summary.size();
+        if (entity.parts.size() > 2 && 3 * Math.abs(size - entity.sizeWhenVisited) >= size) {
+          entity.sizeWhenVisited = size;
+          entity.parts.forEach(this::add);
+        }
+        return entity;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the part came to its entity during this search. */
+  boolean isUnsure(int part) {
+    return unsure[part];
+  }
+
+  private void add(int part) {
+    if (!queued[part]) {
+      queued[part] = true;
+      parts.enqueue(part);
+    }
+  }
+
+  private void add(Entity entity) {
+    if (entity.parts.size() == 1) {
+      add(entity.parts.getInt(0));
+    }
+    if (!entity.awaitsMerges) {
+      entity.awaitsMerges = true;
+      merges.add(entity);
+    }
+    if (!entity.awaitsSplits) {
+      entity.awaitsSplits = true;
+      splits.add(entity);
+    }
+  }
+}

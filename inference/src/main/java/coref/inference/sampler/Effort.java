@@ -1,0 +1,35 @@
+package coref.inference.sampler;
+
+/** What searches have spent. Budgets are counted in this, never in time, so a rerun is the same. */
+public final class Effort {
+  private long proposals;
+  private long accepted;
+  private long work;
+
+  /** Counts one proposal whose delta was computed, from this many parts or mentions. */
+  public void score(long cost) {
+    proposals++;
+    work += cost;
+  }
+
+  void spend(long cost) {
+    work += cost;
+  }
+
+  void accept() {
+    accepted++;
+  }
+
+  public long proposals() {
+    return proposals;
+  }
+
+  public long accepted() {
+    return accepted;
+  }
+
+  /** About how many times one mention was scored against an entity. */
+  public long work() {
+    return work;
+  }
+}

@@ -1,0 +1,193 @@
+package coref.inference.sampler;
+
+import coref.inference.sampler.OwnedEntities.Entity;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Searches for the best partition of the entities that one worker owns: {@link #anneal} samples at
+ * falling temperatures, and {@link #settle} finishes greedily. The result depends only on the
+ * entities, the tactics and the seed.
+ */
+public final class Sampler {
+  /** While annealing, the share of proposals that are of sub-entities, and of merges or splits. */
+  private static final double GROUP_MOVES = 0.05;
+
+  /**
+   * The budget of a greedy finish for each mention. It bounds the worst case, and is rarely met.
+   */
+  private static final int WORK_PER_MENTION = 400;
+
+  private static final int ANCHORS = 2;
+
+  private final OwnedEntities entities;
+  private final Tactics tactics;
+  private final Effort effort;
+  private final SplittableRandom random;
+  private final Acceptance acceptance;
+  private final KeyIndex index;
+  private final Agenda agenda;
+  private final MentionMoves mentions;
+  private final SubEntityMoves subEntities;
+  private final MergesAndSplits mergesAndSplits;
+  private final Move move = new Move();
+  private Observer observer = (made, gained) -> {};
+  private long gained;
+
+  /** Sees each move after it was made, with the gain so far. For checks against recomputation. */
+  interface Observer {
+    void moved(Move move, long gained);
+  }
+
+  public Sampler(OwnedEntities entities, Tactics tactics, long seed, Effort effort) {
+    this.entities = entities;
+    this.tactics = tactics;
+    this.effort = effort;
+    random = new SplittableRandom(seed);
+    acceptance = new Acceptance(random);
+    index = new KeyIndex(entities);
+    agenda = new Agenda(entities, index);
+    Candidates candidates = new Candidates(entities, index, random, tactics.informed());
+    mentions = new MentionMoves(entities, candidates, random, effort);
+    subEntities = new SubEntityMoves(entities, index, candidates, random, effort);
+    mergesAndSplits = new MergesAndSplits(entities, candidates, random, effort);
+  }
+
+  /** Visits every part at each of the falling temperatures, and leaves all of them to settle. */
+  public void anneal() {
+    for (int left = tactics.sweeps(); left > 0; left--) {
+      sweep(tactics.temperature() * left / tactics.sweeps());
+    }
+    reconsiderAll();
+  }
+
+  /** One proposal for each part. Repeated, it visits partitions at exp(score / temperature). */
+  public void sweep(double temperature) {
+    for (int part = 0; part < entities.parts(); part++) {
+      if (proposeAtRandom(part, temperature)) {
+        decide(temperature);
+      }
+    }
+  }
+
+  /**
+   * Makes moves that raise the score, until nothing that changed has one or the budget is spent.
+   */
+  public void settle() {
+    long budget = effort.work();
+    for (int part = 0; part < entities.parts(); part++) {
+      budget += WORK_PER_MENTION * entities.part(part).size();
+    }
+    while (effort.work() < budget && proposeFromAgenda()) {
+      decide(0);
+    }
+  }
+
+  /** Puts a part on the agenda. */
+  public void reconsider(int part) {
+    agenda.arrived(part);
+  }
+
+  public void reconsiderAll() {
+    for (int part = 0; part < entities.parts(); part++) {
+      reconsider(part);
+    }
+  }
+
+  /**
+   * Tries the moves that an edge between two parts' entities was scored by: their merge, or else
+   * the holders of the key going from either to the other.
+   */
+  public void follow(int part, int other, long key) {
+    Entity ours = entities.entityOf(part);
+    Entity theirs = entities.entityOf(other);
+    if (ours == theirs || !tactics.subEntities()) {
+      return;
+    }
+    mergesAndSplits.merge(ours, theirs, move);
+    int block = index.blockOf(key);
+    if (!decide(0) && block >= 0 && !sendHolders(block, ours, theirs)) {
+      sendHolders(block, theirs, ours);
+    }
+  }
+
+  /** By how much the score has risen. */
+  public long gained() {
+    return gained;
+  }
+
+  void observe(Observer observer) {
+    this.observer = observer;
+  }
+
+  private boolean decide(double temperature) {
+    if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)) {
+      return false;
+    }
+    Entity source = entities.entityOf(move.parts.getInt(0));
+    agenda.moved(move, source, entities.move(move.parts, move.target));
+    effort.accept();
+    gained += move.delta;
+    observer.moved(move, gained);
+    return true;
+  }
+
+  private boolean proposeAtRandom(int part, double temperature) {
+    double kind = temperature > 0 && tactics.subEntities() ? random.nextDouble() : 1;
+    if (kind < GROUP_MOVES) {
+      return subEntities.proposeAtRandom(part, move);
+    }
+    if (kind < 2 * GROUP_MOVES) {
+      return mergesAndSplits.proposeAtRandom(part, temperature, move);
+    }
+    return mentions.propose(part, temperature, move);
+  }
+
+  /** The cheapest kind of move first, so that the dearer ones meet entities that are tidy. */
+  private boolean proposeFromAgenda() {
+    while (true) {
+      int part = agenda.nextPart();
+      Entity entity;
+      if (part >= 0) {
+        if (mentions.propose(part, 0, move)) {
+          return true;
+        }
+      } else if ((entity = agenda.nextToMerge()) != null) {
+        if (tactics.subEntities() && mergesAndSplits.proposeBestMerge(entity, move)) {
+          return true;
+        }
+      } else if ((entity = agenda.nextToSplit()) != null) {
+        if (tactics.subEntities() && proposeParting(entity)) {
+          return true;
+        }
+      } else {
+        return false;
+      }
+    }
+  }
+
+  /** Looks for a fault line from a few parts, those that just came if there are any. */
+  private boolean proposeParting(Entity entity) {
+    IntList anchors = new IntArrayList(entity.parts);
+    anchors.removeIf(part -> !agenda.isUnsure(part));
+    if (anchors.isEmpty()) {
+      anchors.addAll(entity.parts);
+    }
+    effort.spend(entity.parts.size() / 16);
+    for (int tries = 0; tries < ANCHORS && !anchors.isEmpty(); tries++) {
+      int anchor = anchors.removeInt(random.nextInt(anchors.size()));
+      if (subEntities.proposeBetter(anchor, move)
+          || (mergesAndSplits.proposeSplit(anchor, move) && move.delta > 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean sendHolders(int block, Entity from, Entity to) {
+    return subEntities.proposeBest(subEntities.holders(from, block), List.of(to), move)
+        && decide(0);
+  }
+}
