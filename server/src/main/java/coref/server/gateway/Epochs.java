@@ -1,0 +1,83 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.server.Pool;
+import coref.store.EpochPointer;
+import coref.store.Manifest;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Chooses the one snapshot that a request is answered from, and names it in the reply. */
+final class Epochs implements AutoCloseable {
+  private static final String HEADER = "Coref-Epoch";
+  private static final int PATIENCE_SECONDS = 3;
+
+  /** Makes a reply from a snapshot. */
+  interface Reading extends Function<Manifest, CompletableFuture<Reply>> {}
+
+  private final EpochPointer pointer;
+  private final LatestEpoch latest;
+  private final Pool lookups = new Pool("older-epochs", 2);
+
+  Epochs(EpochPointer pointer) throws IOException {
+    this.pointer = pointer;
+    this.latest = new LatestEpoch(pointer);
+  }
+
+  Manifest lastSeen() {
+    return latest.lastSeen();
+  }
+
+  CompletableFuture<Reply> readLatest(Reading reading) {
+    return latest.get().thenCompose(snapshot -> read(snapshot, reading));
+  }
+
+  /**
+   * Reads a named epoch. The newest is learned first even so: an epoch that one client has been
+   * answered from must be one that every other gateway will find.
+   */
+  CompletableFuture<Reply> readAt(long epoch, Reading reading) {
+    return latest
+        .get()
+        .thenCompose(
+            newest -> {
+              if (epoch > newest.epoch()) {
+                return read(newest, unpublished(epoch));
+              }
+              return (epoch == newest.epoch() ? completedFuture(newest) : older(epoch))
+                  .thenCompose(snapshot -> read(snapshot, reading));
+            });
+  }
+
+  private CompletableFuture<Manifest> older(long epoch) {
+    return lookups
+        .call(() -> pointer.at(epoch).orElseThrow(() -> gone(epoch)))
+        .orTimeout(PATIENCE_SECONDS, SECONDS);
+  }
+
+  private static CompletableFuture<Reply> read(Manifest snapshot, Reading reading) {
+    return reading
+        .apply(snapshot)
+        .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
+  }
+
+  private static Reading unpublished(long epoch) {
+    return newest -> {
+      String detail = "Epoch %d is not published; the newest is %d.";
+      return completedFuture(new Problem(404, detail.formatted(epoch, newest.epoch())).toReply());
+    };
+  }
+
+  private static Problem gone(long epoch) {
+    return new Problem(410, "Epoch " + epoch + " is no longer retained; start again at the newest.");
+  }
+
+  @Override
+  public void close() {
+    latest.close();
+    lookups.close();
+  }
+}

@@ -1,0 +1,125 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.Role.ADMIN;
+import static coref.server.gateway.Role.READ;
+import static coref.server.gateway.Role.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.server.EventLoop;
+import coref.server.Pool;
+import coref.store.Manifest;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+
+/** The HTTP API of one node, or of {@code coref serve}. */
+public final class Gateway implements AutoCloseable {
+  private static final int MAX_URL_BYTES = 8192;
+  private static final long SWEEP_MILLIS = 1000;
+
+  private final Pool blocking = new Pool("gateway", 4);
+  private final Metrics metrics = new Metrics();
+  private final Uploads uploads;
+  private final Connections connections;
+  private final Epochs epochs;
+  private final Ingest ingest;
+  private final List<Route> routes;
+  private final Limits limits;
+
+  public Gateway(Deployment deployment, Limits limits) throws IOException {
+    this.limits = limits;
+    uploads = new Uploads(limits);
+    connections = new Connections(limits.connections(), limits.patience());
+    epochs = new Epochs(deployment.storage().pointer());
+    ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
+    metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
+    Queries queries = new Queries(deployment, epochs);
+    Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
+    Operations operations = new Operations(deployment, epochs, ingest, blocking);
+    routes =
+        List.of(
+            Route.get("/v1/mentions/{id}", READ, queries::mention),
+            Route.get("/v1/entities/{id}", READ, queries::entity),
+            Route.get("/v1/search", READ, queries::search),
+            Route.get("/v1/conflicts", READ, queries::conflicts),
+            Route.post("/v1/mentions", WRITE, ingest::mentions),
+            Route.get("/v1/backlog", READ, ingest::backlog),
+            Route.get("/v1/snapshots/{epoch}", READ, snapshots::describe),
+            Route.get("/v1/snapshots/{epoch}/assignments", READ, snapshots::assignments),
+            Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots::mentions),
+            Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
+            Route.get("/v1/status", READ, operations::status),
+            Route.post("/v1/refit", ADMIN, operations::refit),
+            Route.get("/healthz", null, operations::health),
+            Route.get("/readyz", null, operations::readiness),
+            Route.get("/metrics", null, metrics::scrape),
+            Route.get("/openapi.json", null, operations::openApi));
+  }
+
+  /** Serves until the loop is closed, and returns the URL. */
+  public URI listen(EventLoop loop, Listener listener, Tokens tokens) throws IOException {
+    Router router = new Router(routes, tokens, connections, metrics);
+    HttpServer server =
+        loop.listen(
+            listener.host() + ":" + listener.port(),
+            vertx -> {
+              vertx.setPeriodic(SWEEP_MILLIS, timer -> sweep());
+              return vertx
+                  .createHttpServer(options(listener))
+                  .connectionHandler(connections::opened)
+                  .requestHandler(router::handle)
+                  .invalidRequestHandler(Router::handleMalformed)
+                  .listen(listener.port(), listener.host());
+            });
+    String host = listener.host().contains(":") ? "[" + listener.host() + "]" : listener.host();
+    return URI.create((listener.tls() ? "https://" : "http://") + host + ":" + server.actualPort());
+  }
+
+  private HttpServerOptions options(Listener listener) {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            .setMaxInitialLineLength(MAX_URL_BYTES)
+            .setMaxChunkSize(64 << 10)
+            .setIdleTimeoutUnit(MILLISECONDS)
+            .setIdleTimeout((int) (limits.patience().toMillis() + 2 * SWEEP_MILLIS));
+    if (listener.tls()) {
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(listener.certificate().toString())
+                  .setKeyPath(listener.key().toString()));
+    }
+    return options;
+  }
+
+  private void sweep() {
+    uploads.refuseOverdue();
+    connections.closeIdle();
+  }
+
+  List<Route> routes() {
+    return routes;
+  }
+
+  /** The newest snapshot known here, which may be stale. */
+  public Manifest lastSeen() {
+    return epochs.lastSeen();
+  }
+
+  /** How much this gateway has taken in that no snapshot holds, in ordinary mentions. */
+  public long backlog() {
+    return ingest.weight();
+  }
+
+  @Override
+  public void close() {
+    ingest.close();
+    epochs.close();
+    blocking.close();
+  }
+}

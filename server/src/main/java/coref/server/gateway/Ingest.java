@@ -1,0 +1,148 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.server.Pool;
+import coref.store.IngestLog;
+import coref.store.Manifest;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes mentions in. A request is checked and admitted as a whole before any of it is stored. */
+final class Ingest implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+  private static final int APPEND_SECONDS = 10;
+
+  /** Tells a client whether a backlog of zero speaks of the mentions that it sent. */
+  private final String gateway = UUID.randomUUID().toString();
+
+  private final Deployment deployment;
+  private final Epochs epochs;
+  private final Uploads uploads;
+  private final Limits limits;
+  private final Metrics metrics;
+  private final IngestLog.Appender appender;
+  private final Backlog backlog;
+  private final Pool parsers = new Pool("parser", Math.min(Pool.CORES, 8));
+
+  Ingest(Deployment deployment, Epochs epochs, Uploads uploads, Limits limits, Metrics metrics)
+      throws IOException {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.uploads = uploads;
+    this.limits = limits;
+    this.metrics = metrics;
+    this.appender = deployment.storage().log().appender();
+    this.backlog = new Backlog(appender);
+  }
+
+  CompletableFuture<Reply> mentions(Request request) {
+    Context loop = Vertx.currentContext();
+    return uploads
+        .receive(request.http())
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenCompose(
+            upload -> {
+              CompletableFuture<Reply> stored = store(upload);
+              // The log holds the bytes until it is done with them, even if the client has gone.
+              return stored
+                  .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()))
+                  .copy()
+                  .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
+            });
+  }
+
+  private CompletableFuture<Reply> store(Uploads.Upload upload) {
+    // Asking first spares an overloaded node the parsing.
+    return allowance(0)
+        .thenCompose(
+            allowed -> {
+              if (weight() > 0 && weight() >= allowed) {
+                throw overloaded();
+              }
+              return parsers.call(() -> CheckedBody.parse(upload.read()));
+            })
+        .thenCompose(
+            body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)));
+  }
+
+  private CompletableFuture<Long> allowance(long more) {
+    long bearable = limits.backlogPerShard() * epochs.lastSeen().sharding().shards();
+    return deployment.backlogAllowed(bearable, weight() + more);
+  }
+
+  private CompletableFuture<Reply> admit(CheckedBody body, long allowed) {
+    if (body.mentions() == 0) {
+      return completedFuture(acknowledgement(0));
+    }
+    if (!backlog.tryBegin(body, epochs.lastSeen().cut(), allowed)) {
+      throw overloaded();
+    }
+    return parsers
+        .call(() -> body.batches().stream().map(appender::append).toArray(CompletableFuture[]::new))
+        .thenCompose(CompletableFuture::allOf)
+        .handle((done, failure) -> appended(body, failure));
+  }
+
+  private Reply appended(CheckedBody body, Throwable failure) {
+    backlog.end(body);
+    if (failure != null) {
+      LOG.warn("Could not append {} mentions: {}", body.mentions(), failure.toString());
+      throw unknownOutcome();
+    }
+    metrics.acknowledged(body.mentions());
+    deployment.acknowledged();
+    return acknowledgement(body.mentions());
+  }
+
+  private Reply acknowledgement(long mentions) {
+    return Reply.object(json -> json.writeNumberField("acknowledged", mentions))
+        .withHeader("Coref-Gateway", gateway);
+  }
+
+  private static Problem overloaded() {
+    return Problem.overloaded(
+        "Mentions are coming faster than they can be resolved; send these again shortly."
+            + " Nothing was stored.");
+  }
+
+  private static Problem unknownOutcome() {
+    return Problem.unavailable(
+        "The ingest log did not confirm these mentions, and may or may not hold them;"
+            + " send them again, here or to another node.");
+  }
+
+  CompletableFuture<Reply> backlog(Request request) {
+    return epochs.readLatest(
+        snapshot ->
+            completedFuture(
+                Reply.object(
+                    json -> {
+                      json.writeNumberField("epoch", snapshot.epoch());
+                      json.writeStringField("gateway", gateway);
+                      json.writeNumberField("waiting", waiting(snapshot));
+                    })));
+  }
+
+  /** How many of the mentions that came through this gateway the snapshot does not hold. */
+  long waiting(Manifest snapshot) {
+    return appender.backlog(snapshot.cut());
+  }
+
+  long weight() {
+    return backlog.weight(epochs.lastSeen().cut());
+  }
+
+  @Override
+  public void close() {
+    parsers.close();
+    appender.close();
+  }
+}

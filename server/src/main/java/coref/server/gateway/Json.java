@@ -1,0 +1,45 @@
+package coref.server.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+
+/** Writes the API's JSON. A record's components become fields in snake case. */
+final class Json {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** Writes the fields of an object, without its braces. */
+  interface Fields {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  private Json() {}
+
+  static byte[] object(Fields fields) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
+    try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  static void writeAll(Map<String, ?> fields, JsonGenerator json) throws IOException {
+    for (Map.Entry<String, ?> field : fields.entrySet()) {
+      json.writeObjectField(field.getKey(), field.getValue());
+    }
+  }
+
+  static byte[] bytes(Map<String, ?> fields) {
+    return object(json -> writeAll(fields, json));
+  }
+}

@@ -1,0 +1,91 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.store.EpochPointer;
+import coref.store.Manifest;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the promise that epochs go forward only. A request gets the result of a read of the pointer
+ * that began after the request did, never of one that was already under way. All requests that
+ * arrive during one read share the next.
+ */
+final class LatestEpoch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LatestEpoch.class);
+  private static final long PATIENCE_MILLIS = 2000;
+
+  /** Without requests the pointer is still read this often, since the backlog depends on it. */
+  private static final long IDLE_MILLIS = 500;
+
+  private final EpochPointer pointer;
+  private final Thread reader = new Thread(this::readOnAndOn, "latest-epoch");
+  private volatile Manifest lastSeen;
+  private CompletableFuture<Manifest> nextRead;
+
+  LatestEpoch(EpochPointer pointer) throws IOException {
+    this.pointer = pointer;
+    lastSeen = pointer.latest();
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  /** A snapshot at least as new as any published before this call. Fails soon if in doubt. */
+  synchronized CompletableFuture<Manifest> get() {
+    if (nextRead == null || nextRead.isDone()) {
+      nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
+      notifyAll();
+    }
+    return nextRead.exceptionally(
+        failure -> {
+          throw Problem.unavailable(
+              "This node cannot be sure which epoch is the newest; try again, or ask another node.");
+        });
+  }
+
+  /** The newest snapshot known here, which may be stale. No answer may be read from it. */
+  Manifest lastSeen() {
+    return lastSeen;
+  }
+
+  private void readOnAndOn() {
+    try {
+      while (!Thread.currentThread().isInterrupted()) {
+        read(awaitRequests());
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("Closed");
+    }
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Waking early costs one read.
+  private synchronized CompletableFuture<Manifest> awaitRequests() throws InterruptedException {
+    if (nextRead == null) {
+      wait(IDLE_MILLIS);
+    }
+    CompletableFuture<Manifest> waiting = nextRead == null ? new CompletableFuture<>() : nextRead;
+    nextRead = null;
+    return waiting;
+  }
+
+  private void read(CompletableFuture<Manifest> waiting) {
+    try {
+      Manifest latest = pointer.latest();
+      if (latest.epoch() > lastSeen.epoch()) {
+        lastSeen = latest;
+      }
+      waiting.complete(lastSeen);
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Could not read the epoch pointer", e);
+      waiting.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.interrupt();
+  }
+}

@@ -1,0 +1,95 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.inference.rows.Resolution;
+import coref.store.Manifest;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** What Prometheus reads. No name, id or token is ever a label. */
+final class Metrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+
+  private final Histogram requests =
+      Histogram.builder()
+          .name("coref_request_seconds")
+          .help("Requests, from their head to the end of their reply")
+          .labelNames("route", "status")
+          .classicOnly()
+          .classicUpperBounds(.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10)
+          .withoutExemplars()
+          .register(registry);
+
+  private final Counter acknowledged =
+      Counter.builder()
+          .name("coref_acknowledged_mentions_total")
+          .help("Mentions that this gateway has acknowledged, repeats included")
+          .withoutExemplars()
+          .register(registry);
+
+  void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
+    Supplier<Resolution> resolution = () -> snapshot.get().resolution();
+    gauge("epoch", "The newest epoch known here", () -> snapshot.get().epoch());
+    gauge("mentions", "Mentions in that epoch", () -> resolution.get().mentions());
+    gauge("entities", "Entities in that epoch", () -> resolution.get().entities());
+    gauge("conflicts", "Conflicts in that epoch", () -> resolution.get().conflicts());
+    gauge("settled", "1 if that epoch is settled", () -> resolution.get().settled() ? 1 : 0);
+    gauge("epoch_seconds", "How long it took", () -> snapshot.get().report().millis() / 1e3);
+    gauge(
+        "published_timestamp_seconds",
+        "When it was published, by the distributor's clock",
+        () -> snapshot.get().publishedAt() / 1e3);
+    gauge("waiting_mentions", "Acknowledged here, and in no snapshot yet", waiting::getAsLong);
+    Runtime jvm = Runtime.getRuntime();
+    gauge("heap_bytes", "This process's heap in use", () -> jvm.totalMemory() - jvm.freeMemory());
+    CounterWithCallback.builder()
+        .name("process_cpu_seconds_total")
+        .help("CPU time of this process")
+        .callback(counter -> counter.call(cpuTime().toMillis() / 1e3))
+        .register(registry);
+  }
+
+  private static Duration cpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("coref_" + name)
+        .help(help)
+        .callback(gauge -> gauge.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  void answered(String route, int status, long nanos) {
+    requests.labelValues(route, Integer.toString(status)).observe(nanos / 1e9);
+  }
+
+  void acknowledged(long mentions) {
+    acknowledged.inc(mentions);
+  }
+
+  CompletableFuture<Reply> scrape(Request request) {
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      writer.write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return completedFuture(Reply.of(writer.getContentType(), text.toByteArray()));
+  }
+}

@@ -1,0 +1,125 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.inference.rows.Resolution;
+import coref.model.BadInputException;
+import coref.server.Pool;
+import coref.store.Manifest;
+import coref.store.answers.Slice;
+import coref.store.answers.SnapshotReader;
+import coref.store.answers.SnapshotReader.Chunk;
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+
+/** A snapshot as a whole: its figures, its model, and its contents as streams. */
+final class Snapshots {
+  /** Each holds a chunk in memory while its reader takes its time. */
+  private static final int MOST_STREAMS = 64;
+
+  private interface Chunks extends BiFunction<SnapshotReader, Slice, CompletableFuture<Chunk>> {}
+
+  private final Deployment deployment;
+  private final Epochs epochs;
+  private final Pool blocking;
+  private final Semaphore streams = new Semaphore(MOST_STREAMS);
+
+  Snapshots(Deployment deployment, Epochs epochs, Pool blocking) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.blocking = blocking;
+  }
+
+  CompletableFuture<Reply> describe(Request request) {
+    return read(
+        request,
+        snapshot ->
+            completedFuture(
+                Reply.object(
+                    json -> {
+                      writeFigures(snapshot, json);
+                      json.writeObjectField("report", snapshot.report());
+                    })));
+  }
+
+  static void writeFigures(Manifest snapshot, JsonGenerator json) throws IOException {
+    Resolution resolution = snapshot.resolution();
+    json.writeNumberField("epoch", snapshot.epoch());
+    json.writeNumberField("mentions", resolution.mentions());
+    json.writeNumberField("entities", resolution.entities());
+    json.writeNumberField("score", resolution.score());
+    json.writeStringField("model", resolution.model() == null ? null : resolution.model().version());
+    json.writeBooleanField("settled", resolution.settled());
+    json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
+    json.writeNumberField("conflicts", resolution.conflicts());
+    json.writeBooleanField("refitting", resolution.refit() != null);
+    json.writeNumberField("shards", snapshot.sharding().shards());
+  }
+
+  CompletableFuture<Reply> model(Request request) {
+    return read(
+        request,
+        snapshot -> {
+          Resolution.Fitted model = snapshot.resolution().model();
+          return blocking
+              .call(() -> model == null ? new byte[0] : deployment.model(model))
+              .thenApply(bytes -> Reply.of("application/octet-stream", bytes));
+        });
+  }
+
+  CompletableFuture<Reply> assignments(Request request) {
+    return stream(request, "text/tab-separated-values; charset=utf-8", SnapshotReader::assignments);
+  }
+
+  CompletableFuture<Reply> mentions(Request request) {
+    return stream(request, "application/x-ndjson", SnapshotReader::mentions);
+  }
+
+  private CompletableFuture<Reply> stream(Request request, String type, Chunks chunks) {
+    if (request.http().version() == HttpVersion.HTTP_1_0) {
+      throw new Problem(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
+    }
+    if ((request.parameter("part") == null) != (request.parameter("parts") == null)) {
+      throw new BadInputException("\"part\" and \"parts\" go together; give both, or neither");
+    }
+    Slice slice = Slice.of(request.integer("part", 0), request.integer("parts", 1));
+    if (!streams.tryAcquire()) {
+      throw Problem.overloaded("Too many streams are open here; try again, or ask another node.");
+    }
+    request.finished().onComplete(status -> streams.release());
+    return read(
+        request,
+        snapshot ->
+            part(type, chunks, new SnapshotReader(snapshot, deployment.shardsInBulk(snapshot)), slice));
+  }
+
+  private static CompletableFuture<Reply> part(
+      String type, Chunks chunks, SnapshotReader reader, Slice slice) {
+    return chunks
+        .apply(reader, slice)
+        .thenApply(
+            chunk -> {
+              Reply part = Reply.of(type, chunk.lines());
+              return chunk.rest() == null
+                  ? part
+                  : part.followedBy(() -> part(type, chunks, reader, chunk.rest()));
+            });
+  }
+
+  private CompletableFuture<Reply> read(Request request, Epochs.Reading reading) {
+    String epoch = request.argument();
+    if (epoch.equals("latest")) {
+      return epochs.readLatest(reading);
+    }
+    if (!epoch.matches("[0-9]{1,18}")) {
+      throw new BadInputException(
+          "The epoch is \"" + epoch + "\"; expected a number from 0 on, or \"latest\"");
+    }
+    return epochs.readAt(Long.parseLong(epoch), reading);
+  }
+}
