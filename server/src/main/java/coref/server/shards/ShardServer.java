@@ -1,0 +1,110 @@
+package coref.server.shards;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.server.Pool;
+import coref.store.Segment;
+import coref.store.answers.ShardAnswers;
+import coref.store.segment.SegmentFolder;
+import coref.store.segment.ShardView;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
+import org.apache.curator.utils.ThreadUtils;
+
+/**
+ * Answers from this node's copies of segments, and fetches first whatever it lacks. A view that
+ * nobody has used for a while is closed, and the folder then frees the files that only it needed.
+ */
+public final class ShardServer implements AutoCloseable {
+  private static final Duration LINGER = Duration.ofSeconds(20);
+
+  private final SegmentFolder folder;
+  private final Map<List<Segment>, Opened> views = new HashMap<>();
+  private final Pool loading = new Pool("load", 8);
+  private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
+  private final Pool streams = new Pool("stream", Math.max(Pool.CORES / 2, 1));
+  private final ScheduledExecutorService sweeper =
+      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
+
+  /** Guarded by the server's lock. */
+  private static final class Opened {
+    final CompletableFuture<ShardView> view;
+    int users;
+    long lastUsed;
+
+    Opened(CompletableFuture<ShardView> view) {
+      this.view = view;
+    }
+  }
+
+  public ShardServer(SegmentFolder folder) {
+    this.folder = folder;
+    var unused = sweeper.scheduleWithFixedDelay(() -> closeUnusedFor(LINGER), 5, 5, SECONDS);
+  }
+
+  public CompletableFuture<byte[]> answer(ShardRead read) {
+    Pool pool = read.bulk() ? streams : queries;
+    return using(
+        read.segments(),
+        view -> pool.call(() -> ShardAnswers.answer(view, read.resolution(), read.request())));
+  }
+
+  /** Completes once these segments can be read, and keeps them for a while. */
+  public CompletableFuture<Void> load(List<Segment> segments) {
+    return using(segments, view -> CompletableFuture.completedFuture(null));
+  }
+
+  private <T> CompletableFuture<T> using(
+      List<Segment> segments, Function<ShardView, CompletableFuture<T>> work) {
+    Opened opened = acquire(segments);
+    // A copy, since a caller that times out must not complete the future that releases the view.
+    return opened.view.thenCompose(work).whenComplete((result, e) -> release(opened)).copy();
+  }
+
+  private synchronized Opened acquire(List<Segment> segments) {
+    Opened opened = views.get(segments);
+    if (opened == null || opened.view.isCompletedExceptionally()) {
+      opened = new Opened(loading.call(() -> folder.open(segments)));
+      views.put(segments, opened);
+    }
+    opened.users++;
+    return opened;
+  }
+
+  private synchronized void release(Opened opened) {
+    opened.users--;
+    opened.lastUsed = System.nanoTime();
+  }
+
+  private void closeUnusedFor(Duration time) {
+    for (Opened opened : removeUnusedFor(time)) {
+      var unused = opened.view.thenAccept(ShardView::close);
+    }
+  }
+
+  private synchronized List<Opened> removeUnusedFor(Duration time) {
+    long now = System.nanoTime();
+    List<Opened> unused =
+        views.values().stream()
+            .filter(opened -> opened.users == 0 && now - opened.lastUsed >= time.toNanos())
+            .toList();
+    views.values().removeAll(Set.copyOf(unused));
+    return unused;
+  }
+
+  @Override
+  public void close() {
+    sweeper.shutdown();
+    loading.close();
+    queries.close();
+    streams.close();
+    closeUnusedFor(Duration.ZERO);
+  }
+}
