@@ -1,0 +1,230 @@
+package coref.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+
+/**
+ * Calls the API at any of several gateways. Every request of the API is safe to repeat, so each is
+ * retried: after a 429 for as long as it takes, and after a 503 or no answer for as long as the
+ * client's patience. Thread-safe.
+ */
+public final class CorefClient {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration CONNECT = Duration.ofSeconds(3);
+  private static final Duration SILENCE = Duration.ofSeconds(20);
+
+  /** A URL that has never answered is more likely wrong than down. */
+  private static final Duration FIRST_CONTACT = Duration.ofSeconds(10);
+
+  /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
+  public record Acknowledger(URI url, String gateway) {}
+
+  /** What a stream's pace and a body's destination are, for one kind of request. */
+  private record Receiver(BodyHandler<byte[]> handler, LongSupplier progress) {
+    static final Receiver IN_MEMORY = new Receiver(BodyHandlers.ofByteArray(), () -> 0);
+  }
+
+  private final HttpClient http;
+  private final Gateways gateways;
+  private final String token;
+  private final Duration patience;
+  private volatile boolean reached;
+
+  public CorefClient(List<URI> urls, String token, Duration patience) {
+    this(
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT).build(),
+        urls,
+        token,
+        patience);
+  }
+
+  private CorefClient(HttpClient http, List<URI> urls, String token, Duration patience) {
+    this.http = http;
+    this.gateways = new Gateways(urls.stream().map(CorefClient::checked).toList());
+    this.token = token;
+    this.patience = patience;
+  }
+
+  private static URI checked(URI url) {
+    if (url.getHost() == null || !List.of("http", "https").contains("" + url.getScheme())) {
+      throw new BadInputException(
+          "The URL is \"" + url + "\"; expected one such as http://127.0.0.1:7700");
+    }
+    return URI.create(url.toString().replaceAll("/+$", ""));
+  }
+
+  /** A client that asks this gateway alone, and does not wait for it. */
+  CorefClient onlyAt(URI url) {
+    return new CorefClient(http, List.of(url), token, Duration.ZERO);
+  }
+
+  /** Text as one segment of a path, or as the value of a parameter. */
+  public static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  /** The answer to a path with its query, such as {@code /v1/snapshots/latest}. */
+  public JsonNode get(String path) throws IOException, InterruptedException {
+    return JSON.readTree(send(path, HttpRequest.newBuilder(), Receiver.IN_MEMORY).body());
+  }
+
+  /** The same, or empty for a 404. */
+  public Optional<JsonNode> find(String path) throws IOException, InterruptedException {
+    try {
+      return Optional.of(get(path));
+    } catch (RefusedException e) {
+      if (e.status() == 404) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  public JsonNode latest() throws IOException, InterruptedException {
+    return get("/v1/snapshots/latest");
+  }
+
+  /** Returns once these lines of NDJSON are acknowledged. */
+  public Acknowledger ingest(byte[] lines) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/x-ndjson")
+            .POST(BodyPublishers.ofByteArray(lines));
+    String path = "/v1/mentions";
+    HttpResponse<byte[]> response = send(path, request, Receiver.IN_MEMORY);
+    String url = response.uri().toString();
+    URI gateway = URI.create(url.substring(0, url.length() - path.length()));
+    if (!parse(response.body()).has("acknowledged")) {
+      throw new RefusedException(gateway, response.statusCode(), MissingNode.getInstance());
+    }
+    return new Acknowledger(gateway, response.headers().firstValue("Coref-Gateway").orElse(""));
+  }
+
+  public void requestRefit() throws IOException, InterruptedException {
+    send("/v1/refit", HttpRequest.newBuilder().POST(BodyPublishers.noBody()), Receiver.IN_MEMORY);
+  }
+
+  /** Saves an answer in a file. A stream that breaks is fetched again from its start. */
+  public void download(String path, Path file) throws IOException, InterruptedException {
+    BodyHandler<byte[]> toFile =
+        head ->
+            head.statusCode() == 200
+                ? BodySubscribers.mapping(
+                    BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), f -> new byte[0])
+                : BodySubscribers.ofByteArray();
+    send(path, HttpRequest.newBuilder(), new Receiver(toFile, file.toFile()::length));
+  }
+
+  private HttpResponse<byte[]> send(String path, HttpRequest.Builder request, Receiver receiver)
+      throws IOException, InterruptedException {
+    request.header("Authorization", "Bearer " + token);
+    long failingSince = 0;
+    for (int failures = 0; ; ) {
+      URI gateway = gateways.choose();
+      long pause;
+      try {
+        HttpResponse<byte[]> response = attempt(gateway, path, request, receiver);
+        if (response.statusCode() != 429) {
+          return response;
+        }
+        failures = 0;
+        pause = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
+      } catch (IOException e) {
+        failingSince = failures++ == 0 ? System.nanoTime() : failingSince;
+        if (isFinal(e) || hasWaitedEnough(Duration.ofNanos(System.nanoTime() - failingSince))) {
+          throw e;
+        }
+        gateways.failed(gateway);
+        pause = 25L << Math.min(failures, 5);
+      } finally {
+        gateways.done(gateway);
+      }
+      Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 4 + 1));
+    }
+  }
+
+  private static boolean isFinal(IOException failure) {
+    return failure instanceof RefusedException refused
+        && refused.status() < 500
+        && refused.status() != 408;
+  }
+
+  private boolean hasWaitedEnough(Duration waited) {
+    return waited.compareTo(patience) >= 0 || (!reached && waited.compareTo(FIRST_CONTACT) >= 0);
+  }
+
+  /** Returns a success or a 429. */
+  private HttpResponse<byte[]> attempt(
+      URI gateway, String path, HttpRequest.Builder request, Receiver receiver)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        http.sendAsync(request.uri(URI.create(gateway + path)).build(), receiver.handler);
+    HttpResponse<byte[]> response;
+    try {
+      response = await(exchange, receiver.progress);
+    } catch (TimeoutException e) {
+      throw new IOException(gateway + " was silent for " + SILENCE.toSeconds() + " s.", e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof ConnectException
+          ? new IOException(gateway + " cannot be reached; check the URL, and that it runs.", e)
+          : new IOException("The request to " + gateway + " failed: " + e.getCause(), e);
+    } finally {
+      exchange.cancel(true);
+    }
+    reached = true;
+    if (response.statusCode() / 100 != 2 && response.statusCode() != 429) {
+      throw new RefusedException(gateway, response.statusCode(), parse(response.body()));
+    }
+    return response;
+  }
+
+  private static <T> T await(CompletableFuture<T> exchange, LongSupplier progress)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    while (true) {
+      long before = progress.getAsLong();
+      try {
+        return exchange.get(SILENCE.toMillis(), MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (progress.getAsLong() == before) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static JsonNode parse(byte[] body) {
+    try {
+      return JSON.readTree(body);
+    } catch (IOException notJson) {
+      return MissingNode.getInstance();
+    }
+  }
+}

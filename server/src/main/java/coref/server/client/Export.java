@@ -1,0 +1,133 @@
+package coref.server.client;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.stage.Sharding;
+import coref.model.BadInputException;
+import coref.store.answers.Slice;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Copies a snapshot, or a slice of one, into a folder. Files keep a name that says so until all of
+ * them are there, and {@code snapshot.json} comes last, so a part never looks like the whole.
+ */
+public final class Export {
+  private static final String SNAPSHOT = "snapshot.json";
+  private static final String PARTIAL = ".partial";
+  private static final Pattern OURS =
+      Pattern.compile(
+          "(snapshot\\.json|model|(mentions|decisions)-\\d{5}\\.ndjson|assignments-\\d{5}\\.tsv)(\\.partial)?");
+
+  /** A stream that breaks is fetched again, so none should be long. */
+  private static final long MENTIONS_A_FILE = 250_000;
+
+  private static final int STREAMS = 4;
+
+  private final CorefClient client;
+  private final Path folder;
+
+  public Export(CorefClient client, Path folder) {
+    this.client = client;
+    this.folder = folder;
+  }
+
+  /**
+   * Writes one of {@code parts} slices in place of any earlier export, and returns the figures.
+   *
+   * @param epoch a number, or "latest"
+   */
+  public JsonNode write(String epoch, int part, int parts) throws IOException, InterruptedException {
+    Slice.of(part, parts);
+    requireNothingElse();
+    ObjectNode snapshot = (ObjectNode) client.get("/v1/snapshots/" + CorefClient.encode(epoch));
+    if (parts > 1) {
+      snapshot.put("part", part).put("parts", parts);
+    }
+    Files.createDirectories(folder);
+    try {
+      download(snapshot, part, parts);
+      Files.writeString(partial(SNAPSHOT), snapshot.toPrettyString() + "\n");
+      replaceEarlier();
+    } finally {
+      deleteAll(files(true));
+    }
+    return snapshot;
+  }
+
+  private void requireNothingElse() throws IOException {
+    if (!Files.exists(folder)) {
+      return;
+    }
+    if (!Files.isDirectory(folder) || !files(false).stream().allMatch(Export::isOurs)) {
+      throw new BadInputException(folder + " holds something other than an export; name a new folder.");
+    }
+    deleteAll(files(true));
+  }
+
+  private void download(JsonNode snapshot, int part, int parts)
+      throws IOException, InterruptedException {
+    String path = "/v1/snapshots/" + snapshot.path("epoch").asLong();
+    long wanted = 1 + snapshot.path("mentions").asLong() / parts / MENTIONS_A_FILE;
+    int pieces = (int) Math.min(wanted, Sharding.BUCKETS / parts);
+    try (Parallel streams = new Parallel(STREAMS)) {
+      streams.start(() -> client.download(path + "/model", partial("model")));
+      for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
+        String slice = "?part=" + piece + "&parts=" + parts * pieces;
+        Path mentions = numbered("mentions-%05d.ndjson", piece);
+        Path assignments = numbered("assignments-%05d.tsv", piece);
+        streams.start(() -> client.download(path + "/mentions" + slice, mentions));
+        streams.start(() -> client.download(path + "/assignments" + slice, assignments));
+      }
+      streams.awaitAll();
+    }
+    Files.writeString(numbered("decisions-%05d.ndjson", part), "");
+  }
+
+  private void replaceEarlier() throws IOException {
+    Files.deleteIfExists(folder.resolve(SNAPSHOT));
+    deleteAll(files(false));
+    for (Path file : files(true)) {
+      if (!file.equals(partial(SNAPSHOT))) {
+        complete(file);
+      }
+    }
+    complete(partial(SNAPSHOT));
+  }
+
+  private static void complete(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    Files.move(file, file.resolveSibling(name.replace(PARTIAL, "")), ATOMIC_MOVE);
+  }
+
+  private Path numbered(String pattern, int number) {
+    return partial(String.format(Locale.ROOT, pattern, number));
+  }
+
+  private Path partial(String name) {
+    return folder.resolve(name + PARTIAL);
+  }
+
+  private List<Path> files(boolean partial) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.filter(f -> (isOurs(f) && f.toString().endsWith(PARTIAL)) == partial).toList();
+    }
+  }
+
+  private static boolean isOurs(Path file) {
+    return OURS.matcher(file.getFileName().toString()).matches();
+  }
+
+  private static void deleteAll(List<Path> files) throws IOException {
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.BadInputException;
+import coref.model.Lines;
+import coref.server.client.CorefClient.Acknowledger;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** Sends files of mentions, and can then wait until a settled snapshot holds them. */
+public final class Feed {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** How long a settled system may stand still before it is asked for another epoch. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(120);
+
+  private enum Coverage {
+    HELD,
+    WAITING,
+    UNKNOWN
+  }
+
+  private final CorefClient client;
+  private final int parallel;
+  private final AtomicLong acknowledged = new AtomicLong();
+  private final Set<Acknowledger> acknowledgers = ConcurrentHashMap.newKeySet();
+  private volatile byte[] repeat;
+
+  /** Keeps this many requests under way. */
+  public Feed(CorefClient client, int parallel) {
+    this.client = client;
+    this.parallel = parallel;
+  }
+
+  /** Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out. */
+  public static void check(List<Path> files) throws IOException, InterruptedException {
+    requireReadable(files);
+    int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+    forEachPortion(files.stream().filter(Files::isRegularFile).toList(), threads, p -> p::check);
+  }
+
+  /** Returns once every mention is acknowledged. */
+  public void send(List<Path> files) throws IOException, InterruptedException {
+    requireReadable(files);
+    forEachPortion(files, parallel, portion -> () -> send(portion));
+  }
+
+  /** How many mentions have been acknowledged so far. Any thread may ask. */
+  public long acknowledged() {
+    return acknowledged.get();
+  }
+
+  private static void requireReadable(List<Path> files) {
+    for (Path file : files) {
+      if (Files.isDirectory(file) || !Files.isReadable(file)) {
+        throw new BadInputException(file + ": no such file, or not readable; check the path");
+      }
+    }
+  }
+
+  private static void forEachPortion(
+      List<Path> files, int threads, Function<Portion, Parallel.Task> task)
+      throws IOException, InterruptedException {
+    try (Parallel tasks = new Parallel(threads)) {
+      for (Path file : files) {
+        try (InputStream in = Files.newInputStream(file)) {
+          Lines lines = new Lines(in);
+          for (Portion next; !(next = Portion.read(file, lines)).lines().isEmpty(); ) {
+            tasks.start(task.apply(next));
+          }
+        }
+      }
+      tasks.awaitAll();
+    }
+  }
+
+  private void send(Portion portion) throws IOException, InterruptedException {
+    try {
+      acknowledgers.add(client.ingest(portion.body()));
+    } catch (RefusedException e) {
+      JsonNode error = e.problem().path("errors").path(0);
+      if (error.isMissingNode()) {
+        throw e;
+      }
+      throw portion.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
+    }
+    repeat = portion.lines().get(0);
+    acknowledged.addAndGet(portion.lines().size());
+  }
+
+  /**
+   * Returns a settled snapshot that holds all that was sent.
+   *
+   * <p>Counting mentions would not tell, given repeats and other writers. Two epochs from now they
+   * are certainly held, but an idle system publishes no more, so the gateways that acknowledged
+   * them are asked as well. If one of those is gone, a repeated mention brings on another epoch.
+   */
+  public JsonNode awaitSettled() throws IOException, InterruptedException {
+    JsonNode snapshot = client.latest();
+    long certain = epoch(snapshot) + 2;
+    long prompted = -1;
+    long seenAt = System.nanoTime();
+    while (true) {
+      long epoch = epoch(snapshot);
+      if (snapshot.path("settled").asBoolean()) {
+        Coverage coverage = epoch >= certain ? Coverage.HELD : coverage(epoch);
+        if (coverage == Coverage.HELD) {
+          return snapshot;
+        }
+        boolean still = System.nanoTime() - seenAt > STANDSTILL.toNanos();
+        if (prompted != epoch && (coverage == Coverage.UNKNOWN || still)) {
+          client.ingest(repeat);
+          prompted = epoch;
+        }
+      }
+      Thread.sleep(POLL.toMillis());
+      snapshot = client.latest();
+      seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();
+    }
+  }
+
+  private Coverage coverage(long epoch) throws InterruptedException {
+    for (Acknowledger acknowledger : acknowledgers) {
+      JsonNode backlog;
+      try {
+        backlog = client.onlyAt(acknowledger.url()).get("/v1/backlog");
+      } catch (IOException gone) {
+        return Coverage.UNKNOWN;
+      }
+      if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
+        return Coverage.UNKNOWN;
+      }
+      if (epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0) {
+        return Coverage.WAITING;
+      }
+    }
+    return Coverage.HELD;
+  }
+
+  private static long epoch(JsonNode answer) {
+    return answer.path("epoch").asLong();
+  }
+}

@@ -1,0 +1,65 @@
+package coref.server.client;
+
+import java.io.IOException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs a few tasks at a time. The first failure is thrown, and closing ends the others. */
+final class Parallel implements AutoCloseable {
+  interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final int most;
+  private final ExecutorService threads;
+  private final CompletionService<Void> finished;
+  private int running;
+
+  Parallel(int most) {
+    this.most = most;
+    threads = Executors.newFixedThreadPool(most);
+    finished = new ExecutorCompletionService<>(threads);
+  }
+
+  /** Waits until there is room. */
+  void start(Task task) throws IOException, InterruptedException {
+    if (running == most) {
+      awaitOne();
+    }
+    running++;
+    var unused =
+        finished.submit(
+            () -> {
+              task.run();
+              return null;
+            });
+  }
+
+  void awaitAll() throws IOException, InterruptedException {
+    while (running > 0) {
+      awaitOne();
+    }
+  }
+
+  private void awaitOne() throws IOException, InterruptedException {
+    running--;
+    try {
+      finished.take().get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e.getCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}
