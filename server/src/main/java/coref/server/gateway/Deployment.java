@@ -13,11 +13,12 @@ import java.util.concurrent.CompletableFuture;
 public interface Deployment {
   Storage storage();
 
-  /** The shards of a published snapshot, for a query. */
-  Shards shards(Manifest snapshot);
-
-  /** The same for a stream, whose reads take longer and must not delay queries. */
-  Shards shardsInBulk(Manifest snapshot);
+  /**
+   * The shards of a published snapshot.
+   *
+   * @param bulk whether they are read for a stream, which must not delay queries
+   */
+  Shards shards(Manifest snapshot, boolean bulk);
 
   /** What keeps this gateway from serving, if anything does. */
   Optional<String> obstacle();
@@ -29,14 +30,8 @@ public interface Deployment {
    */
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
-  /** Hears that mentions were acknowledged. */
-  void acknowledged();
-
-  /** A model as {@code resolve --model} takes it. May block. */
-  byte[] model(Resolution.Fitted model) throws IOException;
-
-  /** May block. */
-  void requestRefit() throws IOException;
+  /** Hears that there is new work: mentions, or a request for a refit. */
+  void wake();
 
   /** The nodes and their roles, for operators. May block. */
   Map<String, Object> describe() throws IOException;

@@ -75,7 +75,7 @@ public final class Gateway implements AutoCloseable {
                   .listen(listener.port(), listener.host());
             });
     String host = listener.host().contains(":") ? "[" + listener.host() + "]" : listener.host();
-    return URI.create((listener.tls() ? "https://" : "http://") + host + ":" + server.actualPort());
+    return URI.create(listener.scheme() + "://" + host + ":" + server.actualPort());
   }
 
   private HttpServerOptions options(Listener listener) {

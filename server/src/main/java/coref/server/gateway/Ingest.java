@@ -98,7 +98,7 @@ final class Ingest implements AutoCloseable {
       throw unknownOutcome();
     }
     metrics.acknowledged(body.mentions());
-    deployment.acknowledged();
+    deployment.wake();
     return acknowledgement(body.mentions());
   }
 

@@ -31,6 +31,10 @@ public record Listener(String host, int port, Path certificate, Path key) {
     return new Listener("127.0.0.1", 0, null, null);
   }
 
+  public String scheme() {
+ return tls() ? "https" : "http";
+ }
+
   boolean tls() {
     return certificate != null;
   }

@@ -73,7 +73,8 @@ final class Operations {
     return blocking
         .call(
             () -> {
-              deployment.requestRefit();
+              deployment.storage().pointer().requestRefit();
+ deployment.wake();
               return saying("requested").withStatus(202);
             })
         .orTimeout(PATIENCE_SECONDS, SECONDS);

@@ -101,7 +101,7 @@ final class Queries {
   }
 
   private SnapshotReader reader(Manifest snapshot) {
-    return new SnapshotReader(snapshot, deployment.shards(snapshot));
+    return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
   }
 
   private static <T> Reply reply(Manifest snapshot, T found, Writer<T> writer) {
@@ -124,10 +124,6 @@ final class Queries {
   }
 
   private static Query query(Request request) {
-    String name = request.parameter("name");
-    if (name == null || name.isBlank()) {
-      throw new BadInputException("\"name\" is missing; ask as in /v1/search?name=Maria+Okafor");
-    }
     Map<String, String> attrs = new TreeMap<>();
     request
         .parameters()
@@ -139,7 +135,7 @@ final class Queries {
             });
     String type = request.parameter("type");
     return new Query(
-        name,
+        request.parameter("name"),
         type == null ? null : MentionJson.type(type),
         attrs,
         request.limit(HITS, Query.MAX_LIMIT));

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.store.epoch.StoredModels;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -67,9 +68,13 @@ final class Snapshots {
         snapshot -> {
           Resolution.Fitted model = snapshot.resolution().model();
           return blocking
-              .call(() -> model == null ? new byte[0] : deployment.model(model))
+              .call(() -> model == null ? new byte[0] : load(model))
               .thenApply(bytes -> Reply.of("application/octet-stream", bytes));
         });
+  }
+
+  private byte[] load(Resolution.Fitted model) throws IOException {
+    return StoredModels.load(deployment.storage().blobs(), model.address()).toBytes();
   }
 
   CompletableFuture<Reply> assignments(Request request) {
@@ -95,7 +100,7 @@ final class Snapshots {
     return read(
         request,
         snapshot ->
-            part(type, chunks, new SnapshotReader(snapshot, deployment.shardsInBulk(snapshot)), slice));
+            part(type, chunks, new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true)), slice));
   }
 
   private static CompletableFuture<Reply> part(

@@ -124,6 +124,7 @@ final class Wire {
   }
 
   private void expect(int bytes, Handler<Buffer> then) {
-    parser.fixedSizeMode(bytes).handler(then);
+    parser.fixedSizeMode(bytes);
+    parser.handler(then);
   }
 }

@@ -1,5 +1,7 @@
 package coref.server.shards;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.UncheckedIOException;
 import coref.inference.rows.Resolution;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -20,17 +22,25 @@ import java.util.List;
 public record ShardRead(
     List<Segment> segments, Resolution resolution, boolean bulk, byte[] request) {
 
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   public static ShardRead of(Manifest snapshot, int shard, boolean bulk, byte[] request) {
     return new ShardRead(snapshot.segments().get(shard), snapshot.resolution(), bulk, request);
   }
 
   public byte[] toBytes() {
-    Manifest alone = new Manifest(0, 0, Cut.EMPTY, resolution, List.of(segments), EpochReport.NONE);
-    return new ByteWriter().bytes(alone.toBytes()).varint(bulk ? 1 : 0).bytes(request).toBytes();
+    ByteWriter out = new ByteWriter();
+    Segment.write(segments, out);
+    try {
+      out.bytes(JSON.writeValueAsBytes(resolution));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.varint(bulk ? 1 : 0).bytes(request).toBytes();
   }
 
   public static ShardRead fromBytes(byte[] bytes) throws IOException {
     ByteReader in = new ByteReader(bytes);
-    return of(Manifest.fromBytes(in.bytes()), 0, in.varint() == 1, in.bytes());
+    return new ShardRead(Segment.read(in), JSON.readValue(in.bytes(), Resolution.class), in.varint() == 1, in.bytes());
   }
 }

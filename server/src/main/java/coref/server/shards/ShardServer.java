@@ -1,5 +1,7 @@
 package coref.server.shards;
 
+import coref.store.Manifest;
+import java.util.Collection;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
@@ -59,6 +61,14 @@ public final class ShardServer implements AutoCloseable {
   /** Completes once these segments can be read, and keeps them for a while. */
   public CompletableFuture<Void> load(List<Segment> segments) {
     return using(segments, view -> CompletableFuture.completedFuture(null));
+  }
+
+  /** The same for these shards of a snapshot. */
+  public CompletableFuture<Void> load(Manifest snapshot, Collection<Integer> shards) {
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(shard -> load(snapshot.segments().get(shard)))
+            .toArray(CompletableFuture[]::new));
   }
 
   private <T> CompletableFuture<T> using(

@@ -1,0 +1,42 @@
+package coref.server.local;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.server.gateway.Deployment;
+import coref.server.shards.ShardRead;
+import coref.server.shards.ShardServer;
+import coref.store.Manifest;
+import coref.store.Storage;
+import coref.store.answers.Shards;
+import coref.store.epoch.EpochLoop;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The only gateway, beside the only copy of every shard. */
+record LocalDeployment(Storage storage, ShardServer server, EpochLoop epochs) implements Deployment {
+  @Override
+  public Shards shards(Manifest snapshot, boolean bulk) {
+    return (epoch, shard, request) -> server.answer(ShardRead.of(snapshot, shard, bulk, request));
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
+    return completedFuture(bearable);
+  }
+
+  @Override
+  public void wake() {
+    epochs.wake();
+  }
+
+  @Override
+  public Map<String, Object> describe() {
+    return Map.of("copies", 1);
+  }
+}

@@ -1,0 +1,133 @@
+package coref.server.local;
+
+import com.google.common.io.Closer;
+import coref.server.EventLoop;
+import coref.server.Pool;
+import coref.server.gateway.Gateway;
+import coref.server.gateway.Limits;
+import coref.server.gateway.Listener;
+import coref.server.gateway.Tokens;
+import coref.server.shards.Keeper;
+import coref.server.shards.ShardServer;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.Manifest;
+import coref.store.epoch.EpochLoop;
+import coref.store.epoch.PoolWorkers;
+import coref.store.epoch.Site;
+import coref.store.local.LocalStorage;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+
+/** A cluster's gateway, shard server and epochs in one process. It keeps one fsynced copy. */
+public final class LocalService implements AutoCloseable {
+  /** What an epoch needs of the heap for each new mention, with room to spare. */
+  private static final long HEAP_A_MENTION = 8 << 10;
+
+  /**
+   * @param shards how many a new folder gets
+   * @param threads how many sample at once
+   * @param retention how long a snapshot is kept after the next
+   */
+  public record Settings(int shards, int threads, Duration retention, Limits limits) {
+    public static final Settings DEFAULT =
+        new Settings(8, Pool.CORES, EpochLoop.Settings.DEFAULT.retention(), Limits.DEFAULT);
+  }
+
+  private final Closer parts = Closer.create();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final URI url;
+
+  /** Returns once it serves, after recovering whatever the folder holds. */
+  public LocalService(Path folder, Listener listener, String adminToken, Settings settings)
+      throws IOException {
+    try {
+      url = start(folder, listener, new Tokens(adminToken), settings);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private URI start(Path folder, Listener listener, Tokens tokens, Settings settings)
+      throws IOException {
+    LocalStorage storage = LocalStorage.open(folder, settings.shards);
+    parts.register(storage::close);
+    SegmentFolder segments = new SegmentFolder(folder.resolve("segments"), storage.blobs());
+    parts.register(segments::close);
+    ShardServer server = new ShardServer(segments);
+    parts.register(server::close);
+    Site site = new Site(storage, segments);
+    PoolWorkers workers = new PoolWorkers(site, settings.threads);
+    parts.register(workers::close);
+
+    List<Integer> shards =
+        IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
+    EpochLoop epochs =
+        new EpochLoop(
+            site,
+            workers,
+            candidate -> load(server, candidate, shards),
+            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1)));
+    parts.register(epochs::close);
+
+    Gateway gateway =
+        new Gateway(
+            new LocalDeployment(storage, server, epochs), fitToHeap(settings.limits, shards.size()));
+    parts.register(gateway::close);
+    parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
+    EventLoop loop = new EventLoop();
+    parts.register(loop::close);
+    URI listening = gateway.listen(loop, listener, tokens);
+    new Thread(() -> publish(epochs), "epochs").start();
+    return listening;
+  }
+
+  /** Here all shards share one heap. */
+  private static Limits fitToHeap(Limits limits, int shards) {
+    long fits = Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards;
+    return limits.withBacklogPerShard(Math.min(fits, limits.backlogPerShard()));
+  }
+
+  private static void load(ShardServer server, Manifest candidate, List<Integer> shards)
+      throws IOException, InterruptedException {
+    try {
+      server.load(candidate, shards).get();
+    } catch (ExecutionException e) {
+      throw new IOException("could not open the segments of epoch " + candidate.epoch(), e);
+    }
+  }
+
+  private void publish(EpochLoop epochs) {
+    try {
+      epochs.run();
+      stopped.complete(null);
+    } catch (DeposedException | RuntimeException | Error e) {
+      stopped.completeExceptionally(e);
+    }
+  }
+
+  public URI url() {
+    return url;
+  }
+
+  /** Returns once the service is closed, or throws if it can publish no more epochs. */
+  public void await() throws IOException, InterruptedException {
+    try {
+      stopped.get();
+    } catch (ExecutionException e) {
+      throw new IOException("Epochs have stopped: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    parts.close();
+  }
+}

@@ -1,0 +1,170 @@
+package coref.server.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.cluster.node.Child;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.storage.ClusterStorage;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.server.EventLoop;
+import coref.server.gateway.Deployment;
+import coref.server.gateway.Gateway;
+import coref.server.gateway.Limits;
+import coref.server.gateway.Listener;
+import coref.server.gateway.Tokens;
+import coref.server.peers.Call;
+import coref.server.peers.PeerServer;
+import coref.server.shards.HedgedReads;
+import coref.server.shards.HedgedReads.Patience;
+import coref.server.shards.Keeper;
+import coref.server.shards.ShardRead;
+import coref.server.shards.ShardServer;
+import coref.store.Manifest;
+import coref.store.Segment;
+import coref.store.Storage;
+import coref.store.answers.Shards;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's gateway and shard server. It keeps nothing of its own, so it is stopped by killing. */
+public final class NodeServer implements Deployment {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final int HEAP_MB = 384;
+  private static final byte[] NOTHING = {};
+
+  private final NodeConfig node;
+  private final Storage storage;
+  private final ClusterView cluster;
+  private final ShardServer server;
+  private final EventLoop loop = new EventLoop();
+  private final HedgedReads reads = new HedgedReads(loop);
+  private final Neighbours neighbours;
+  private final SharedBacklog backlog;
+  private Gateway gateway;
+  private Keeper keeper;
+
+  private NodeServer(NodeConfig node) throws IOException {
+    this.node = node;
+    CuratorFramework curator = ZooKeepers.connect(node);
+    storage = ClusterStorage.open(node, curator);
+    cluster = new ClusterView(node.id(), curator);
+    server = new ShardServer(new SegmentFolder(node.segments(), storage.blobs()));
+    neighbours = new Neighbours(loop, node.secret(), cluster::members);
+    backlog = new SharedBacklog(node.id(), this::backlogOf);
+  }
+
+  /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
+  public static List<Child> children(NodeConfig node) {
+    var unused = List.of(listener(node), limits(node));
+    return List.of(Child.everywhere("server", NodeServer.class, HEAP_MB));
+  }
+
+  /** Where clients reach the node. */
+  public static URI url(NodeConfig node) {
+    return URI.create(listener(node).scheme() + "://" + node.address().hostAndPort(Port.HTTP));
+  }
+
+  private static Listener listener(NodeConfig node) {
+    return new Listener(
+        node.address().host(),
+        node.address().port(Port.HTTP),
+        node.setting("tls-cert").map(Path::of).orElse(null),
+        node.setting("tls-key").map(Path::of).orElse(null));
+  }
+
+  private static Limits limits(NodeConfig node) {
+    return node.setting("backlog")
+        .map(mentions -> Limits.DEFAULT.withBacklogPerShard(Long.parseLong(mentions)))
+        .orElse(Limits.DEFAULT);
+  }
+
+  /** The one argument is the node's folder. */
+  public static void main(String[] args) throws InterruptedException {
+    try {
+      new NodeServer(NodeConfig.load(Path.of(args[0]))).serve();
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Could not start; the supervisor will try again", e);
+      Runtime.getRuntime().halt(1);
+    }
+    Thread.currentThread().join();
+  }
+
+  private void serve() throws IOException {
+    gateway = new Gateway(this, limits(node));
+    keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
+    new PeerServer(loop, node.secret(), this::answer).listen(node.address().socket(Port.SHARD_SERVER));
+    URI url = gateway.listen(loop, listener(node), new Tokens(node.secret().adminToken()));
+    LOG.info("Serving at {}", url);
+  }
+
+  private CompletableFuture<byte[]> answer(Call call, byte[] payload) throws IOException {
+    return switch (call) {
+      case PING -> completedFuture(NOTHING);
+      case READ -> server.answer(ShardRead.fromBytes(payload));
+      case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
+      case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
+    };
+  }
+
+  private CompletableFuture<Long> backlogOf(String other) {
+    return neighbours.call(other, Call.BACKLOG, NOTHING).thenApply(n -> new ByteReader(n).varint());
+  }
+
+  @Override
+  public Storage storage() {
+    return storage;
+  }
+
+  @Override
+  public Shards shards(Manifest snapshot, boolean bulk) {
+    return (epoch, shard, request) -> {
+      ShardRead read = ShardRead.of(snapshot, shard, bulk, request);
+      if (read.segments().isEmpty()) {
+        return server.answer(read);
+      }
+      return reads.read(
+          cluster.holders(shard),
+          bulk ? Patience.BULK : Patience.QUERY,
+          holder ->
+              holder.equals(node.id())
+                  ? server.answer(read)
+                  : neighbours.call(holder, Call.READ, read.toBytes()));
+    };
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    if (!cluster.isEveryShardHeld()) {
+      return Optional.of("The distributor has not placed every shard yet.");
+    }
+    return keeper.hasCaughtUp()
+        ? Optional.empty()
+        : Optional.of("This node is still fetching its shards.");
+  }
+
+  @Override
+  public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
+    return backlog.allowed(cluster.gateways(), bearable, wanted);
+  }
+
+  /** The distributor looks for work by itself. */
+  @Override
+  public void wake() {}
+
+  @Override
+  public Map<String, Object> describe() throws IOException {
+    return cluster.describe();
+  }
+}
