@@ -17,6 +17,12 @@ import picocli.CommandLine.ScopeType;
       ResolveCommand.class,
       EvaluateCommand.class,
       VerifyCommand.class,
+      ServeCommand.class,
+      IngestCommand.class,
+      SearchCommand.class,
+      StatusCommand.class,
+      ExportCommand.class,
+      TokenCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -24,7 +24,12 @@ public final class Pool implements AutoCloseable {
   public Pool(String name, int size) {
     threads =
         new ThreadPoolExecutor(
-            size, size, 1, MINUTES, new LinkedBlockingQueue<>(QUEUE), new DefaultThreadFactory(name, true));
+            size,
+            size,
+            1,
+            MINUTES,
+            new LinkedBlockingQueue<>(QUEUE),
+            new DefaultThreadFactory(name, true));
     threads.allowCoreThreadTimeOut(true);
   }
 

@@ -60,7 +60,10 @@ public final class CorefClient {
 
   public CorefClient(List<URI> urls, String token, Duration patience) {
     this(
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT).build(),
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT)
+            .build(),
         urls,
         token,
         patience);
@@ -138,7 +141,8 @@ public final class CorefClient {
         head ->
             head.statusCode() == 200
                 ? BodySubscribers.mapping(
-                    BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), f -> new byte[0])
+                    BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING),
+                    f -> new byte[0])
                 : BodySubscribers.ofByteArray();
     send(path, HttpRequest.newBuilder(), new Receiver(toFile, file.toFile()::length));
   }

@@ -44,7 +44,8 @@ public final class Export {
    *
    * @param epoch a number, or "latest"
    */
-  public JsonNode write(String epoch, int part, int parts) throws IOException, InterruptedException {
+  public JsonNode write(String epoch, int part, int parts)
+      throws IOException, InterruptedException {
     Slice.of(part, parts);
     requireNothingElse();
     ObjectNode snapshot = (ObjectNode) client.get("/v1/snapshots/" + CorefClient.encode(epoch));
@@ -67,7 +68,8 @@ public final class Export {
       return;
     }
     if (!Files.isDirectory(folder) || !files(false).stream().allMatch(Export::isOurs)) {
-      throw new BadInputException(folder + " holds something other than an export; name a new folder.");
+      throw new BadInputException(
+          folder + " holds something other than an export; name a new folder.");
     }
     deleteAll(files(true));
   }

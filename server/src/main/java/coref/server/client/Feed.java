@@ -40,7 +40,9 @@ public final class Feed {
     this.parallel = parallel;
   }
 
-  /** Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out. */
+  /**
+   * Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out.
+   */
   public static void check(List<Path> files) throws IOException, InterruptedException {
     requireReadable(files);
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.inference.rows.Resolution;
 import coref.store.Manifest;
 import coref.store.Storage;
 import coref.store.answers.Shards;

@@ -72,7 +72,8 @@ final class Epochs implements AutoCloseable {
   }
 
   private static Problem gone(long epoch) {
-    return new Problem(410, "Epoch " + epoch + " is no longer retained; start again at the newest.");
+    return new Problem(
+        410, "Epoch " + epoch + " is no longer retained; start again at the newest.");
   }
 
   @Override

@@ -11,7 +11,11 @@ import java.time.Duration;
  * @param patience how long a connection may be idle, or a client take to send a body
  */
 public record Limits(
-    int requestBytes, long bytesInFlight, long backlogPerShard, int connections, Duration patience) {
+    int requestBytes,
+    long bytesInFlight,
+    long backlogPerShard,
+    int connections,
+    Duration patience) {
 
   public static final Limits DEFAULT =
       new Limits(32 << 20, 64 << 20, 200_000, 4096, Duration.ofSeconds(120));

@@ -32,8 +32,8 @@ public record Listener(String host, int port, Path certificate, Path key) {
   }
 
   public String scheme() {
- return tls() ? "https" : "http";
- }
+    return tls() ? "https" : "http";
+  }
 
   boolean tls() {
     return certificate != null;

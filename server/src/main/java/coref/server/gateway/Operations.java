@@ -74,7 +74,7 @@ final class Operations {
         .call(
             () -> {
               deployment.storage().pointer().requestRefit();
- deployment.wake();
+              deployment.wake();
               return saying("requested").withStatus(202);
             })
         .orTimeout(PATIENCE_SECONDS, SECONDS);

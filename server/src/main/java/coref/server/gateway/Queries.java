@@ -1,7 +1,6 @@
 package coref.server.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import coref.model.BadInputException;
 import coref.model.Mention;
 import coref.model.MentionJson;
 import coref.store.Manifest;

@@ -12,7 +12,8 @@ import java.util.Map;
  * @param parameters those of the query that have a value
  * @param finished completes once the reply is sent, or given up
  */
-record Request(HttpServerRequest http, String argument, Map<String, String> parameters, Future<?> finished) {
+record Request(
+    HttpServerRequest http, String argument, Map<String, String> parameters, Future<?> finished) {
   /** The parameter, or null. */
   String parameter(String name) {
     return parameters.get(name);
@@ -23,7 +24,8 @@ record Request(HttpServerRequest http, String argument, Map<String, String> para
     try {
       return text == null ? otherwise : Integer.parseInt(text);
     } catch (NumberFormatException e) {
-      throw new BadInputException("\"%s\" is \"%s\"; expected a whole number".formatted(name, text));
+      throw new BadInputException(
+          "\"%s\" is \"%s\"; expected a whole number".formatted(name, text));
     }
   }
 

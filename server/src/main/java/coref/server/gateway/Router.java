@@ -40,7 +40,10 @@ final class Router {
       path = route.path();
       authorize(http, route.role());
       String argument = route.argument(target.segments());
-      reply = route.endpoint().answer(new Request(http, argument, target.parameters(), response.finished()));
+      reply =
+          route
+              .endpoint()
+              .answer(new Request(http, argument, target.parameters(), response.finished()));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.store.epoch.StoredModels;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -11,6 +10,7 @@ import coref.store.Manifest;
 import coref.store.answers.Slice;
 import coref.store.answers.SnapshotReader;
 import coref.store.answers.SnapshotReader.Chunk;
+import coref.store.epoch.StoredModels;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.time.Instant;
@@ -54,7 +54,8 @@ final class Snapshots {
     json.writeNumberField("mentions", resolution.mentions());
     json.writeNumberField("entities", resolution.entities());
     json.writeNumberField("score", resolution.score());
-    json.writeStringField("model", resolution.model() == null ? null : resolution.model().version());
+    json.writeStringField(
+        "model", resolution.model() == null ? null : resolution.model().version());
     json.writeBooleanField("settled", resolution.settled());
     json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
     json.writeNumberField("conflicts", resolution.conflicts());
@@ -100,7 +101,11 @@ final class Snapshots {
     return read(
         request,
         snapshot ->
-            part(type, chunks, new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true)), slice));
+            part(
+                type,
+                chunks,
+                new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true)),
+                slice));
   }
 
   private static CompletableFuture<Reply> part(

@@ -37,13 +37,19 @@ public final class Tokens {
     }
   }
 
+  /** Whether the token has the form of a lesser one. */
+  public static boolean isDerived(String token) {
+    return token.matches("(read|write)-[0-9a-f]{64}");
+  }
+
   public String of(Role role) {
     return new String(tokens.get(role), UTF_8);
   }
 
   /** Throws a {@link Problem} unless the Authorization header, which may be null, is enough. */
   void check(String authorization, Role needed) {
-    if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw Problem.unauthorized("There is no token; send `Authorization: Bearer TOKEN`.");
     }
     Role role = roleOf(authorization.substring(SCHEME.length()).strip().getBytes(UTF_8));

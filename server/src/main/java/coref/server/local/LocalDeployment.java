@@ -14,7 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The only gateway, beside the only copy of every shard. */
-record LocalDeployment(Storage storage, ShardServer server, EpochLoop epochs) implements Deployment {
+record LocalDeployment(Storage storage, ShardServer server, EpochLoop epochs)
+    implements Deployment {
   @Override
   public Shards shards(Manifest snapshot, boolean bulk) {
     return (epoch, shard, request) -> server.answer(ShardRead.of(snapshot, shard, bulk, request));

@@ -79,7 +79,8 @@ public final class LocalService implements AutoCloseable {
 
     Gateway gateway =
         new Gateway(
-            new LocalDeployment(storage, server, epochs), fitToHeap(settings.limits, shards.size()));
+            new LocalDeployment(storage, server, epochs),
+            fitToHeap(settings.limits, shards.size()));
     parts.register(gateway::close);
     parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();

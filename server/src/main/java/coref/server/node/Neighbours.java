@@ -3,10 +3,10 @@ package coref.server.node;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
 import coref.cluster.placement.ShardServers;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
-import coref.cluster.node.Secret;
 import coref.model.ByteWriter;
 import coref.server.EventLoop;
 import coref.server.peers.Call;
@@ -19,7 +19,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The server processes of the cluster's nodes, by id. The distributor reaches them this way too. */
+/**
+ * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
+ */
 public final class Neighbours implements ShardServers {
   private final Peers peers;
   private final Supplier<Members> members;
@@ -48,6 +50,7 @@ public final class Neighbours implements ShardServers {
       return failedFuture(new IOException(node + " is not a member of the cluster"));
     }
     var address = member.get().address();
-    return peers.call(new Peers.Peer(address.host(), address.port(Port.SHARD_SERVER)), call, payload);
+    return peers.call(
+        new Peers.Peer(address.host(), address.port(Port.SHARD_SERVER)), call, payload);
   }
 }

@@ -104,7 +104,8 @@ public final class NodeServer implements Deployment {
   private void serve() throws IOException {
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
-    new PeerServer(loop, node.secret(), this::answer).listen(node.address().socket(Port.SHARD_SERVER));
+    new PeerServer(loop, node.secret(), this::answer)
+        .listen(node.address().socket(Port.SHARD_SERVER));
     URI url = gateway.listen(loop, listener(node), new Tokens(node.secret().adminToken()));
     LOG.info("Serving at {}", url);
   }

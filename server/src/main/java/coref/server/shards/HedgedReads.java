@@ -97,7 +97,8 @@ public final class HedgedReads {
         nodes.subList(0, index).forEach(loser -> lostAt.put(loser, System.nanoTime()));
         result.complete(reply);
       } else if (++failed == nodes.size()) {
-        giveUp((failure instanceof CompletionException ? failure.getCause() : failure).getMessage());
+        giveUp(
+            (failure instanceof CompletionException ? failure.getCause() : failure).getMessage());
       } else if (asked < nodes.size()) {
         askNext();
       }

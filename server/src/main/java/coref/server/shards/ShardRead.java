@@ -1,15 +1,13 @@
 package coref.server.shards;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.UncheckedIOException;
 import coref.inference.rows.Resolution;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.store.Cut;
-import coref.store.EpochReport;
 import coref.store.Manifest;
 import coref.store.Segment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
@@ -41,6 +39,10 @@ public record ShardRead(
 
   public static ShardRead fromBytes(byte[] bytes) throws IOException {
     ByteReader in = new ByteReader(bytes);
-    return new ShardRead(Segment.read(in), JSON.readValue(in.bytes(), Resolution.class), in.varint() == 1, in.bytes());
+    return new ShardRead(
+        Segment.read(in),
+        JSON.readValue(in.bytes(), Resolution.class),
+        in.varint() == 1,
+        in.bytes());
   }
 }

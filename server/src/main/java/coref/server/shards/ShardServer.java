@@ -1,15 +1,15 @@
 package coref.server.shards;
 
-import coref.store.Manifest;
-import java.util.Collection;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
+import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.answers.ShardAnswers;
 import coref.store.segment.SegmentFolder;
 import coref.store.segment.ShardView;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

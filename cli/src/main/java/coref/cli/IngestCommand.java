@@ -1,0 +1,93 @@
+package coref.cli;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.BadInputException;
+import coref.server.client.Feed;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "ingest", description = "Sends files of mentions to a running service.")
+final class IngestCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final int PROGRESS_SECONDS = 5;
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "NDJSON, one mention a line.")
+  List<Path> files;
+
+  @Option(names = "--wait", description = "Returns when a settled snapshot holds them all.")
+  boolean await;
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "Requests under way at once. By default two for each URL, and at least four.")
+  Integer parallel;
+
+  @Option(
+      names = "--no-check",
+      description = "Sends at once. The lines before a bad one may then be stored.")
+  boolean unchecked;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
+    Ranges.check("--parallel", requests, 1, 4096);
+    Feed feed = new Feed(service.client(PATIENCE), requests);
+    if (!unchecked) {
+      check();
+    }
+    send(feed);
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(feed.acknowledged() + " mentions acknowledged.");
+    if (await) {
+      spec.commandLine().getErr().println("Waiting for a settled snapshot that holds them.");
+      JsonNode snapshot = feed.awaitSettled();
+      out.println(StatusCommand.describe(snapshot));
+    }
+    return 0;
+  }
+
+  private void check() throws IOException, InterruptedException {
+    try {
+      Feed.check(files);
+    } catch (BadInputException e) {
+      throw new BadInputException(e.getMessage() + ". Nothing was stored.");
+    }
+  }
+
+  private void send(Feed feed) throws IOException, InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor();
+    var unused =
+        progress.scheduleAtFixedRate(
+            () -> err.println(feed.acknowledged() + " mentions so far"),
+            PROGRESS_SECONDS,
+            PROGRESS_SECONDS,
+            SECONDS);
+    try {
+      feed.send(files);
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          e.getMessage() + ". Other lines may be stored; sending them again does no harm.");
+    } finally {
+      progress.shutdownNow();
+    }
+  }
+}

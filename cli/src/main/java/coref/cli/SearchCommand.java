@@ -1,0 +1,66 @@
+package coref.cli;
+
+import coref.model.MentionJson;
+import coref.store.answers.Query;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "search",
+    description = "The distinct people or companies with a name, and the filings that name each.")
+final class SearchCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Parameters(arity = "1..*", paramLabel = "NAME", description = "Such as Maria Okafor.")
+  List<String> words;
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "person or company.")
+  String type;
+
+  @Option(
+      names = "--attr",
+      paramLabel = "KEY=VALUE",
+      description = "Only those with this attribute, such as city=Leeds.")
+  Map<String, String> attrs = new LinkedHashMap<>();
+
+  @Option(names = "--limit", paramLabel = "N", description = "The most entities. By default 10.")
+  int limit = 10;
+
+  @Option(
+      names = "--filings",
+      paramLabel = "N",
+      description = "The most mentions shown for each. By default 20.")
+  int filings = 20;
+
+  @Option(names = "--json", description = "Prints one JSON object for each entity.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Ranges.check("--limit", limit, 1, Query.MAX_LIMIT);
+    Ranges.check("--filings", filings, 1, Integer.MAX_VALUE);
+    Query query =
+        new Query(
+            String.join(" ", words), type == null ? null : MentionJson.type(type), attrs, limit);
+    Findings findings = Findings.of(service.client(PATIENCE), query, filings);
+    if (json) {
+      findings.entities().forEach(spec.commandLine().getOut()::println);
+    } else {
+      findings.print(spec.commandLine().getOut());
+    }
+    return 0;
+  }
+}

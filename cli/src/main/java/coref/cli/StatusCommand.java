@@ -1,0 +1,106 @@
+package coref.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "The newest snapshot, the backlog and the nodes.")
+final class StatusCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Option(names = "--json", description = "Prints the answer of /v1/status.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode status = service.client(PATIENCE).get("/v1/status");
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(status);
+    } else {
+      print(status, out);
+    }
+    return 0;
+  }
+
+  /** A snapshot in one line. */
+  static String describe(JsonNode snapshot) {
+    return "Epoch %s: %s mentions in %s entities, %s."
+        .formatted(
+            snapshot.path("epoch"),
+            snapshot.path("mentions"),
+            snapshot.path("entities"),
+            snapshot.path("settled").asBoolean() ? "settled" : "not settled yet");
+  }
+
+  static void print(JsonNode status, PrintWriter out) {
+    JsonNode snapshot = status.path("snapshot");
+    out.println(describe(snapshot));
+    row(out, "published", snapshot.path("published_at").asText());
+    row(out, "score", snapshot.path("score").asText());
+    String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";
+    row(out, "model", snapshot.path("model").asText("none yet") + refit);
+    row(out, "conflicts", snapshot.path("conflicts").asText());
+    row(out, "waiting", status.path("waiting") + " mentions, of those sent to this node");
+    row(out, "shards", snapshot.path("shards").asText());
+    row(out, "copies", status.path("copies") + " of each mention");
+    JsonNode distributor = status.path("distributor");
+    if (!distributor.isMissingNode()) {
+      row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
+    }
+    if (distributor.hasNonNull("last_error")) {
+      row(out, "last error", distributor.path("last_error").asText());
+    }
+    if (status.has("nodes")) {
+      out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
+      status.path("nodes").forEach(node -> printNode(node, distributor, out));
+    }
+  }
+
+  private static String activity(JsonNode distributor) {
+    String leader = "on " + distributor.path("leader").asText();
+    return distributor.hasNonNull("stage")
+        ? "%s, at the stage \"%s\" with %s new mentions"
+            .formatted(leader, distributor.path("stage").asText(), distributor.path("backlog"))
+        : leader + ", idle";
+  }
+
+  private static void printNode(JsonNode node, JsonNode distributor, PrintWriter out) {
+    JsonNode id = node.path("id");
+    List<String> roles = new ArrayList<>();
+    if (distributor.path("leader").equals(id)) {
+      roles.add("distributor");
+    }
+    if (distributor.path("executors").valueStream().anyMatch(id::equals)) {
+      boolean slow = distributor.path("slow").valueStream().anyMatch(id::equals);
+      roles.add(slow ? "worker (slow)" : "worker");
+    }
+    if (node.path("voter").asBoolean()) {
+      roles.add("voter");
+    }
+    String state = node.path("draining").asBoolean() ? "draining" : "up";
+    out.printf(
+        "%-12s %-22s %-9s %6s  %s%n",
+        id.asText(),
+        node.path("address").asText(),
+        node.path("live").asBoolean() ? state : "DOWN",
+        node.path("shards"),
+        String.join(", ", roles));
+  }
+
+  private static void row(PrintWriter out, String label, String value) {
+    out.printf("  %-12s %s%n", label, value);
+  }
+}
