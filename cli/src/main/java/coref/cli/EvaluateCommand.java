@@ -1,11 +1,18 @@
 package coref.cli;
 
+import coref.corpus.Corpus;
+import coref.corpus.CorpusFolder;
+import coref.corpus.evaluation.AssignmentFile;
+import coref.corpus.evaluation.DayEvaluation;
 import coref.corpus.evaluation.FileEvaluation;
 import coref.corpus.evaluation.Scores;
 import coref.corpus.evaluation.Scores.Measure;
+import coref.corpus.evaluation.Slice;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,12 +37,39 @@ final class EvaluateCommand implements Runnable {
   @Option(names = "--json", description = "Prints one JSON object instead of a table.")
   boolean json;
 
+  @Option(
+      names = "--day",
+      paramLabel = "D",
+      description =
+          "For a generated corpus that is assigned up to day D (0 for the base alone): also scores"
+              + " that day, what it touched and revised, the hot name and the giant.")
+  Integer day;
+
   @Override
   public void run() {
-    Scores scores = FileEvaluation.score(truth, predicted, subset);
     PrintWriter out = spec.commandLine().getOut();
-    out.println(json ? json(scores) : table(scores));
+    if (day == null) {
+      Scores scores = FileEvaluation.score(truth, predicted, subset);
+      out.println(json ? json(scores) : table(scores));
+    } else {
+      StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
+      slices()
+          .forEach(
+              (slice, scores) ->
+                  all.add(
+                      json
+                          ? '"' + slice.label() + "\":" + json(scores)
+                          : slice.label() + ": " + table(scores)));
+      out.println(all);
+    }
     out.flush();
+  }
+
+  private Map<Slice, Scores> slices() {
+    Corpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
+    DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
+    new AssignmentFile(predicted).forEach(evaluation::add);
+    return evaluation.scores();
   }
 
   private static String table(Scores scores) {

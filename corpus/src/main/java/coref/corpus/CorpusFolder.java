@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import coref.model.BadInputException;
 import coref.model.Mention;
 import coref.model.MentionJson;
 import java.io.ByteArrayOutputStream;
@@ -24,6 +25,7 @@ import java.util.function.LongConsumer;
  * file, on any number of threads.
  */
 public final class CorpusFolder {
+  private static final String RECIPE = "recipe.properties";
   private static final int CHUNK = 2000;
   private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator(null);
 
@@ -40,6 +42,16 @@ public final class CorpusFolder {
   /** The file that holds a day's mentions. Day 0 is the base. */
   public static Path file(Path folder, int day) {
     return folder.resolve(day == 0 ? "base.ndjson" : "day" + day + ".ndjson");
+  }
+
+  /** The corpus that was written to this folder. */
+  public static Corpus read(Path folder) {
+    try {
+      return new Corpus(Recipe.fromText(Files.readString(folder.resolve(RECIPE))));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new BadInputException(
+          folder.resolve(RECIPE) + ": missing or damaged; give a folder that coref generate wrote");
+    }
   }
 
   /** Replaces any corpus in the folder, and tells {@code progress} of each run of mentions. */
@@ -60,6 +72,7 @@ public final class CorpusFolder {
       pool.shutdownNow();
     }
     writeQueries(folder.resolve("queries.ndjson"));
+    Files.writeString(folder.resolve(RECIPE), corpus.recipe().toText());
   }
 
   private void writeDay(

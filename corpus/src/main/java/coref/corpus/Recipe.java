@@ -1,7 +1,10 @@
 package coref.corpus;
 
 import coref.model.BadInputException;
+import java.io.IOException;
 import java.io.Serializable;
+import java.io.StringReader;
+import java.util.Properties;
 
 /**
  * All that decides a corpus. The base does not depend on the days.
@@ -59,5 +62,30 @@ public record Recipe(
 
   public Recipe withSkew(double hotNameShare, double giantShare) {
     return new Recipe(profile, seed, mentions, days, dayMentions, hotNameShare, giantShare);
+  }
+
+  String toText() {
+    return String.join(
+        "\n",
+        "profile=" + profile,
+        "seed=" + seed,
+        "mentions=" + mentions,
+        "days=" + days,
+        "day-mentions=" + dayMentions,
+        "hot-name-share=" + hotNameShare,
+        "giant-share=" + giantShare + "\n");
+  }
+
+  static Recipe fromText(String text) throws IOException {
+    Properties values = new Properties();
+    values.load(new StringReader(text));
+    return new Recipe(
+        Profile.valueOf(values.getProperty("profile", "")),
+        Long.parseLong(values.getProperty("seed", "")),
+        Long.parseLong(values.getProperty("mentions", "")),
+        Integer.parseInt(values.getProperty("days", "")),
+        Long.parseLong(values.getProperty("day-mentions", "")),
+        Double.parseDouble(values.getProperty("hot-name-share", "")),
+        Double.parseDouble(values.getProperty("giant-share", "")));
   }
 }

@@ -11,6 +11,8 @@ import java.nio.file.Path;
  * mentions fit in a heap of 1.5 GiB; the file is read again to name a line that is at fault.
  */
 public final class FileEvaluation {
+  static final String REPEATED = "is repeated; give each mention exactly one entity";
+
   private FileEvaluation() {}
 
   /**
@@ -60,7 +62,7 @@ public final class FileEvaluation {
       LongArrays.radixSort(sorted, entities.elements());
       for (int i = 1; i < sorted.length; i++) {
         if (sorted[i] == sorted[i - 1]) {
-          throw file.refuse(sorted[i], 2, "is repeated; give each mention exactly one entity");
+          throw file.refuse(sorted[i], 2, REPEATED);
         }
       }
       return new Sorted(file, sorted, entities.elements());

@@ -18,10 +18,10 @@ final class Casting {
   private static final int MENTIONS_A_HOT_PERSON = 5;
 
   /** Measured. It turns a share of the mentions into a share of the filings. */
-  private static final double MENTIONS_A_FILING = 2.1;
+  private static final double MENTIONS_A_FILING = 2.19;
 
   /** Old circles have new members too; this leaves three quarters of a day to old entities. */
-  private static final double OLD_CIRCLES = 0.865;
+  private static final double OLD_CIRCLES = 0.82;
 
   /** How often a filing names each role, if the circle involves it. */
   private static final double[] NAMED = {0.62, 0.36, 0.22, 0.16, 0.32, 0.16};

@@ -21,7 +21,8 @@ public final class Schedule {
     double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
     World world = new World(seed, Casting.circles(ordinary));
     this.calendar = calendar;
-    casting = new Casting(world, calendar, hotNameShare, giantShare);
+    double cast = 1 - 1.0 / BLOCK; // Revisions take the rest.
+    casting = new Casting(world, calendar, hotNameShare / cast, giantShare / cast);
     revisions = new Revisions(world, calendar);
     dice = new Dice(seed).about("schedule");
   }

@@ -93,17 +93,17 @@ public final class Person implements Entity {
   }
 
   /**
-   * The dice that choose the name. One in eight shares them with a few strangers, so that even a
+   * The dice that choose the name. One in five shares them with a few strangers, so that even a
    * small corpus has namesakes, and a rare name is no proof.
    */
   private Dice namesake() {
     Dice choice = dice.about("namesake");
-    if (!choice.chance(0.125)) {
+    if (!choice.chance(0.2)) {
       return dice;
     }
     return new Dice(circle.world.seed())
         .about("name")
-        .about(choice.below(1 + circle.world.circles() / 60));
+        .about(choice.below(1 + circle.world.circles() / 80));
   }
 
   private boolean isJunior() {
@@ -139,7 +139,7 @@ public final class Person implements Entity {
       case CHILD -> head().birthDay() + birth.between(20 * YEAR, 30 * YEAR);
       case SECOND_CHILD ->
           circle.person(Role.CHILD).birthDay()
-              + (birth.chance(0.12) ? 0 : birth.between(YEAR, 5 * YEAR));
+              + (birth.chance(0.2) ? 0 : birth.between(YEAR, 5 * YEAR));
       case PARTNER, SECOND_PARTNER -> birth.between(-25 * YEAR, 22 * YEAR);
     };
   }

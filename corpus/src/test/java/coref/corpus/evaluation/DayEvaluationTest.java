@@ -1,0 +1,50 @@
+package coref.corpus.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.corpus.Corpus;
+import coref.corpus.Part;
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DayEvaluationTest {
+  private final Corpus corpus = new Corpus(Recipe.of(Profile.SKEWED, 3, 20_000));
+  private final DayEvaluation evaluation = new DayEvaluation(corpus, 1, 1);
+
+  @Test
+  void freezingOldEntitiesHidesInTheAverageAndShowsInTheRevisedSlice() {
+    for (int day = 0; day <= 1; day++) {
+      corpus.forEach(
+          day,
+          Part.WHOLE,
+          planted -> {
+            boolean apart =
+                Corpus.isRevised(planted.entity())
+                    && !planted.mention().attrs().containsKey("phone");
+            evaluation.add(planted.mention().id(), planted.entity() + (apart ? "b" : "a"));
+          });
+    }
+    Map<Slice, Scores> scores = evaluation.scores();
+    assertThat(scores).containsOnlyKeys(Slice.values());
+    assertThat(scores.get(Slice.OVERALL).mentions()).isEqualTo(20_600);
+    assertThat(scores.get(Slice.OVERALL).bCubed().f1()).isGreaterThan(0.99);
+    assertThat(scores.get(Slice.DAY).mentions()).isEqualTo(600);
+    assertThat(scores.get(Slice.TOUCHED).mentions()).isBetween(2000L, 10_000L);
+    assertThat(scores.get(Slice.REVISED).mentions()).isEqualTo(7 * 6);
+    assertThat(scores.get(Slice.REVISED).bCubed().f1()).isLessThan(0.8);
+    assertThat(scores.get(Slice.GIANT).trueEntities()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedLaterAndMissingMentionsAreRefused() {
+    String first = corpus.mention(0, 0).mention().id();
+    evaluation.add(first, "a");
+    assertThatThrownBy(() -> evaluation.add(first, "a")).hasMessageContaining("is repeated");
+    assertThatThrownBy(() -> evaluation.add(corpus.mention(2, 0).mention().id(), "a"))
+        .hasMessageContaining("is of day 2");
+    assertThatThrownBy(evaluation::scores).hasMessageContaining("20599 of the 20600");
+  }
+}
