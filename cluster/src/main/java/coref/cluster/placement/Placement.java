@@ -1,9 +1,15 @@
 package coref.cluster.placement;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,8 +32,31 @@ public record Placement(List<Copies> copies) {
   public record Copies(List<String> holders, List<String> planned) {
     static final Copies NONE = new Copies(List.of(), List.of());
 
-    Stream<String> keepers() {
-      return Stream.concat(holders.stream(), planned.stream()).distinct();
+    /** Every node that keeps its files, best first: one that has to fetch them comes last. */
+    public List<String> keepers() {
+      return Stream.of(
+              planned.stream().filter(holders::contains), holders.stream(), planned.stream())
+          .flatMap(nodes -> nodes)
+          .distinct()
+          .toList();
+    }
+
+    /** The planned nodes that have yet to load it. */
+    List<String> joining() {
+      return planned.stream().filter(node -> !holders.contains(node)).toList();
+    }
+
+    /**
+     * The copies once a node has loaded the shard. A holder gives way only here, to a node that can
+     * answer already, and one that is down gives way first.
+     */
+    Copies loadedBy(String node, Predicate<String> live) {
+      if (!planned.contains(node)) {
+        return this;
+      }
+      Stream<String> ready = planned.stream().filter(n -> n.equals(node) || holders.contains(n));
+      Stream<String> former = holders.stream().sorted(Comparator.comparing(live.negate()::test));
+      return new Copies(Stream.concat(ready, former).distinct().limit(HOLDERS).toList(), planned);
     }
   }
 
@@ -46,12 +75,23 @@ public record Placement(List<Copies> copies) {
 
   /** The shards whose files a node keeps: those it holds, and those on their way to it. */
   public Set<Integer> keptBy(String node) {
-    Set<Integer> kept = new TreeSet<>();
+    return byNode(Copies::keepers).getOrDefault(node, Set.of());
+  }
+
+  /** For each node, the shards that name it in this role. */
+  Map<String, Set<Integer>> byNode(Function<Copies, List<String>> role) {
+    Map<String, Set<Integer>> shardsOf = new TreeMap<>();
     for (int shard = 0; shard < shards(); shard++) {
-      if (copies.get(shard).keepers().anyMatch(node::equals)) {
-        kept.add(shard);
+      for (String node : role.apply(copies.get(shard))) {
+        shardsOf.computeIfAbsent(node, any -> new TreeSet<>()).add(shard);
       }
     }
-    return kept;
+    return shardsOf;
+  }
+
+  Placement loadedBy(String node, Set<Integer> shards, Predicate<String> live) {
+    List<Copies> changed = new ArrayList<>(copies);
+    shards.forEach(shard -> changed.set(shard, copies.get(shard).loadedBy(node, live)));
+    return new Placement(changed);
   }
 }

@@ -1,0 +1,37 @@
+package coref.cluster.distributor;
+
+import coref.cluster.node.Child;
+import coref.cluster.node.NodeConfig;
+import java.util.List;
+import java.util.Map;
+
+/** The processes of a node that resolve: its executor, and on a voter's node a candidate. */
+public final class DistributorChildren {
+  private static final int EXECUTOR_PERCENT = 35;
+
+  /** Spark refuses to start in less than 450 MB. A candidate touches little of it. */
+  private static final int MIN_HEAP_MB = 512;
+
+  private DistributorChildren() {}
+
+  /**
+   * The children of this node.
+   *
+   * @param candidateMain a class whose main method calls {@link Candidate#stand}
+   */
+  public static List<Child> of(NodeConfig node, Class<?> candidateMain) {
+    int executorMb = Math.max(MIN_HEAP_MB, node.memoryMb() * EXECUTOR_PERCENT / 100);
+    // Otherwise Spark searches the network interfaces for an address of its own.
+    Map<String, String> environment = Map.of("SPARK_LOCAL_IP", node.address().host());
+    return List.of(
+        new Child(
+            "executor", ExecutorMain.class, executorMb, List.of(), environment, members -> true),
+        new Child(
+            "distributor",
+            candidateMain,
+            Math.max(MIN_HEAP_MB, node.memoryMb() / 8),
+            List.of("-Xms16m"),
+            environment,
+            members -> members.voters().contains(node.address())));
+  }
+}

@@ -1,0 +1,47 @@
+package coref.cluster.distributor;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.spark.SparkExecutor;
+import coref.cluster.storage.ClusterStorage;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.Storage;
+import coref.store.epoch.Site;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's executor. It serves one distributor and exits; the supervisor starts the next. */
+public final class ExecutorMain {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorMain.class);
+
+  private ExecutorMain() {}
+
+  public static void main(String[] args) {
+    try {
+      serve(NodeConfig.load(Path.of(args[0])));
+      exit("The distributor has let go");
+    } catch (Exception e) {
+      LOG.error("The executor failed", e);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void serve(NodeConfig node) throws IOException, InterruptedException {
+    CuratorFramework curator = ZooKeepers.connect(node);
+    curator.blockUntilConnected();
+    Storage storage = ClusterStorage.open(node, curator);
+    SparkExecutor executor =
+        new SparkExecutor(
+            node, new Site(storage, new SegmentFolder(node.segments(), storage.blobs())));
+    executor.serve(new DriverWatch(curator).await(() -> exit("The distributor no longer leads")));
+  }
+
+  /** An executor has nothing to save, and Spark's shutdown can wait long for a silent driver. */
+  private static void exit(String why) {
+    LOG.info("{}; starting afresh", why);
+    Runtime.getRuntime().halt(0);
+  }
+}

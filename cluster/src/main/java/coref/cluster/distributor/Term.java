@@ -1,0 +1,97 @@
+package coref.cluster.distributor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.placement.Placer;
+import coref.cluster.spark.SparkDriver;
+import coref.cluster.storage.ClusterStorage;
+import coref.cluster.zookeeper.Membership;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.Storage;
+import coref.store.epoch.EpochLoop;
+import coref.store.epoch.Site;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One candidate's time as the distributor: it runs epochs on Spark, and places the shards. */
+final class Term {
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+
+  private static final Duration IDLE_POLL = Duration.ofMillis(200);
+  private static final Duration CHORES_EVERY = Duration.ofMillis(500);
+
+  /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
+  private static final int MAX_FAILED_EPOCHS = 3;
+
+  private final NodeConfig node;
+  private final String leaderZnode;
+  private final Placer placer;
+  private final SparkDriver driver;
+  private final EpochLoop epochs;
+  private final Notices notices;
+
+  Term(NodeConfig node, CuratorFramework curator, String leaderZnode, Candidate.Connector servers)
+      throws IOException {
+    this.node = node;
+    this.leaderZnode = leaderZnode;
+    Membership members = new Membership(curator);
+    Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
+    placer =
+        new Placer(
+            curator, leaderZnode, members::get, storage.pointer(), servers.connect(node, members));
+    placer.advance();
+    driver = new SparkDriver(node, placer::current);
+    Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
+    epochs =
+        new EpochLoop(
+            site, driver, placer::loadAhead, new EpochLoop.Settings(retention(node), IDLE_POLL));
+    notices = new Notices(curator, leaderZnode);
+  }
+
+  private static Duration retention(NodeConfig node) {
+    return Duration.ofSeconds(node.setting("retention-seconds").map(Long::parseLong).orElse(600L));
+  }
+
+  /** Returns when this distributor has been deposed, or should make way for another. */
+  void serve() throws InterruptedException {
+    Thread loop = new Thread(this::runEpochs, "epochs");
+    loop.start();
+    while (loop.isAlive()
+        && !driver.isStopped()
+        && epochs.status().failuresInARow() < MAX_FAILED_EPOCHS) {
+      try {
+        notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
+        placer.advance();
+        notices.post(DistributorStatus.PATH, status().toBytes());
+      } catch (IOException e) {
+        LOG.warn("Will try again: {}", e.getMessage());
+      }
+      MILLISECONDS.sleep(CHORES_EVERY.toMillis());
+    }
+    LOG.warn("Resigning: {}", status());
+  }
+
+  private void runEpochs() {
+    try {
+      epochs.run();
+    } catch (DeposedException e) {
+      LOG.warn("Deposed: {}", e.getMessage());
+    }
+  }
+
+  private DistributorStatus status() {
+    EpochLoop.Status loop = epochs.status();
+    return new DistributorStatus(
+        node.id(),
+        driver.executors(),
+        driver.slow(),
+        loop.backlog(),
+        driver.stage(),
+        loop.lastError());
+  }
+}

@@ -1,0 +1,156 @@
+package coref.cluster.placement;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.placement.Placement.Copies;
+import coref.cluster.zookeeper.Member;
+import coref.cluster.zookeeper.Members;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.EpochPointer;
+import coref.store.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the placement in step with the members. Only the leading distributor has one.
+ *
+ * <p>A shard moves in two steps. The plan changes first, and the new node loads the shard while the
+ * old holders go on answering. Only then does it take the place of one of them.
+ */
+public final class Placer {
+  private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
+
+  /** A node that restarts within this time keeps its shards. */
+  private static final Duration GRACE = Duration.ofSeconds(30);
+
+  private static final Duration LOAD_AHEAD_PATIENCE = Duration.ofSeconds(10);
+
+  /** After this a move is asked for again. What the node has fetched by then, it keeps. */
+  private static final long MOVE_SECONDS = 120;
+
+  /** A node's loading of the shards that it joins. */
+  private record Move(Set<Integer> shards, CompletableFuture<Void> loaded) {}
+
+  private final CuratorFramework curator;
+  private final String leaderZnode;
+  private final Supplier<Members> members;
+  private final EpochPointer pointer;
+  private final ShardServers servers;
+  private final Map<String, Long> awaySince = new HashMap<>();
+  private final Map<String, Move> moves = new HashMap<>();
+  private Set<String> plannedFor = Set.of();
+  private Placement stored;
+  private volatile Placement current;
+
+  /** Goes on from the stored placement. It can store another while the leader's znode exists. */
+  public Placer(
+      CuratorFramework curator,
+      String leaderZnode,
+      Supplier<Members> members,
+      EpochPointer pointer,
+      ShardServers servers)
+      throws IOException {
+    this.curator = curator;
+    this.leaderZnode = leaderZnode;
+    this.members = members;
+    this.pointer = pointer;
+    this.servers = servers;
+    ZooKeepers.ensure(curator, Placements.PATH);
+    stored = Placements.decode(ZooKeepers.call(() -> curator.getData().forPath(Placements.PATH)));
+    current =
+        stored.shards() > 0 ? stored : Placement.unplaced(pointer.latest().sharding().shards());
+  }
+
+  public Placement current() {
+    return current;
+  }
+
+  /** Returns once a serving copy of each shard has loaded the segments, or none can. */
+  public void loadAhead(Manifest next) throws InterruptedException {
+    LoadAhead.await(servers, current, next, LOAD_AHEAD_PATIENCE);
+  }
+
+  /** Takes the next steps, without waiting for any node. Call it every second or so. */
+  public synchronized void advance() throws IOException {
+    Members now = members.get();
+    Predicate<String> live = node -> now.get(node).filter(Member::live).isPresent();
+    Set<String> nodes = nodesToPlanFor(now);
+    if (!nodes.isEmpty() && !nodes.equals(plannedFor)) {
+      LOG.info("Placing {} shards on {}", current.shards(), nodes);
+      current = Planner.plan(current, nodes);
+      plannedFor = nodes;
+    }
+    finishMoves(live);
+    store();
+    beginMoves(live);
+  }
+
+  private Set<String> nodesToPlanFor(Members now) {
+    Set<String> available = new TreeSet<>();
+    now.available().forEach(member -> available.add(member.id()));
+    Set<String> expected = new TreeSet<>(available);
+    awaySince.keySet().removeAll(available);
+    for (String node : current.byNode(Copies::planned).keySet()) {
+      if (now.get(node).filter(member -> !member.live() && !member.draining()).isPresent()) {
+        long away = System.nanoTime() - awaySince.computeIfAbsent(node, any -> System.nanoTime());
+        if (away < GRACE.toNanos()) {
+          expected.add(node);
+        }
+      }
+    }
+    boolean allServed =
+        current.copies().stream()
+            .allMatch(copies -> copies.planned().stream().anyMatch(available::contains));
+    return allServed ? expected : available;
+  }
+
+  private void finishMoves(Predicate<String> live) {
+    for (String node : Set.copyOf(moves.keySet())) {
+      Move move = moves.get(node);
+      if (move.loaded().isDone() || !live.test(node)) {
+        moves.remove(node);
+      }
+      if (move.loaded().isDone() && !move.loaded().isCompletedExceptionally()) {
+        LOG.info("{} has loaded shards {}", node, move.shards());
+        current = current.loadedBy(node, move.shards(), live);
+      }
+    }
+  }
+
+  private void beginMoves(Predicate<String> live) throws IOException {
+    Map<String, Set<Integer>> joining = current.byNode(Copies::joining);
+    joining.keySet().removeIf(node -> moves.containsKey(node) || !live.test(node));
+    if (!joining.isEmpty()) {
+      Manifest latest = pointer.latest();
+      joining.forEach(
+          (node, shards) -> {
+            CompletableFuture<Void> loaded = servers.load(node, shards, latest).copy();
+            moves.put(node, new Move(shards, loaded.orTimeout(MOVE_SECONDS, SECONDS)));
+          });
+    }
+  }
+
+  private void store() throws IOException {
+    if (!current.equals(stored)) {
+      byte[] bytes = Placements.encode(current);
+      ZooKeepers.call(
+          () ->
+              curator
+                  .transaction()
+                  .forOperations(
+                      curator.transactionOp().check().forPath(leaderZnode),
+                      curator.transactionOp().setData().forPath(Placements.PATH, bytes)));
+      stored = current;
+    }
+  }
+}

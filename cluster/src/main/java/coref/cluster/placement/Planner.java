@@ -1,0 +1,123 @@
+package coref.cluster.placement;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+
+import coref.cluster.placement.Placement.Copies;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Plans two nodes for each shard, so that no node has two copies more than another.
+ *
+ * <p>It starts from the last plan, and moves only the copies of nodes that are gone and those that
+ * evenness demands. A node shares its shards with as many different partners as it can, so that its
+ * load spreads when it fails.
+ */
+final class Planner {
+  private final Placement old;
+  private final List<List<String>> planned = new ArrayList<>();
+  private final SortedMap<String, Set<Integer>> shardsOf = new TreeMap<>();
+
+  private Planner(Placement old, Collection<String> nodes) {
+    this.old = old;
+    nodes.forEach(node -> shardsOf.put(node, new TreeSet<>()));
+    for (int shard = 0; shard < old.shards(); shard++) {
+      planned.add(new ArrayList<>());
+      for (String node : old.copies().get(shard).planned()) {
+        if (shardsOf.containsKey(node)) {
+          add(shard, node);
+        }
+      }
+    }
+  }
+
+  /** The placement with a plan for these nodes. Nobody stops holding a shard yet. */
+  static Placement plan(Placement old, Collection<String> nodes) {
+    Planner planner = new Planner(old, nodes);
+    planner.fillVacancies();
+    planner.evenOut();
+    List<List<String>> ordered = Runners.balance(planner.planned);
+    List<Copies> copies = new ArrayList<>();
+    for (int shard = 0; shard < old.shards(); shard++) {
+      List<String> nodesOfShard = ordered.get(shard);
+      boolean arrived =
+          old.holders(shard).containsAll(nodesOfShard) && nodesOfShard.size() == Placement.HOLDERS;
+      copies.add(new Copies(arrived ? nodesOfShard : old.holders(shard), nodesOfShard));
+    }
+    return new Placement(copies);
+  }
+
+  private void fillVacancies() {
+    for (int shard = 0; shard < planned.size(); shard++) {
+      while (planned.get(shard).size() < Math.min(Placement.HOLDERS, shardsOf.size())) {
+        add(shard, bestNodeFor(shard));
+      }
+    }
+  }
+
+  private String bestNodeFor(int shard) {
+    return shardsOf.keySet().stream()
+        .filter(node -> !planned.get(shard).contains(node))
+        .min(
+            comparing((String node) -> !holds(node, shard))
+                .thenComparingInt(this::load)
+                .thenComparingInt(node -> shared(node, planned.get(shard))))
+        .orElseThrow();
+  }
+
+  private void evenOut() {
+    Comparator<String> byLoad = comparingInt(this::load);
+    while (true) {
+      String from = Collections.max(shardsOf.keySet(), byLoad);
+      String to = Collections.min(shardsOf.keySet(), byLoad);
+      if (load(from) - load(to) < 2) {
+        return;
+      }
+      int shard = cheapestToMove(from, to);
+      planned.get(shard).remove(from);
+      shardsOf.get(from).remove(shard);
+      add(shard, to);
+    }
+  }
+
+  private int cheapestToMove(String from, String to) {
+    return shardsOf.get(from).stream()
+        .filter(shard -> !shardsOf.get(to).contains(shard))
+        .min(
+            comparing((Integer shard) -> !holds(to, shard))
+                .thenComparing(shard -> holds(from, shard))
+                .thenComparing(shard -> !old.holders(shard).containsAll(planned.get(shard)))
+                .thenComparingInt(shard -> shared(to, planned.get(shard))))
+        .orElseThrow();
+  }
+
+  private void add(int shard, String node) {
+    planned.get(shard).add(node);
+    shardsOf.get(node).add(shard);
+  }
+
+  private boolean holds(String node, int shard) {
+    return old.holders(shard).contains(node);
+  }
+
+  private int load(String node) {
+    return shardsOf.get(node).size();
+  }
+
+  /** How many copies the partners have of the node's shards. */
+  private int shared(String node, List<String> partners) {
+    int shared = 0;
+    for (int shard : shardsOf.get(node)) {
+      shared += (int) planned.get(shard).stream().filter(partners::contains).count();
+    }
+    return shared;
+  }
+}

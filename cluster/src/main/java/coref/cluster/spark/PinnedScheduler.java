@@ -1,0 +1,42 @@
+package coref.cluster.spark;
+
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskLocality;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.scheduler.TaskSet;
+import org.apache.spark.scheduler.TaskSetManager;
+import org.apache.spark.util.SystemClock;
+import scala.Enumeration;
+import scala.Option;
+import scala.Tuple3;
+
+/**
+ * Spark's scheduler with one change: a task runs only where it prefers to. Left alone, Spark gives
+ * a waiting or speculative task to any idle executor, which would first have to fetch the shard.
+ *
+ * <p>A task names its runner as an executor and its second node as a host. So the second node gets
+ * it only when it has been idle for {@code spark.locality.wait}, or as a retry, or speculatively.
+ */
+final class PinnedScheduler extends TaskSchedulerImpl {
+  PinnedScheduler(SparkContext spark) {
+    super(spark);
+  }
+
+  @Override
+  public TaskSetManager createTaskSetManager(TaskSet tasks, int maxFailures) {
+    return new TaskSetManager(this, tasks, maxFailures, healthTrackerOpt(), new SystemClock()) {
+      @Override
+      public Option<Tuple3<Object, Enumeration.Value, Object>> dequeueTaskHelper(
+          String executor, String host, Enumeration.Value farthest, boolean speculative) {
+        Enumeration.Value sameHost = TaskLocality.NODE_LOCAL();
+        Enumeration.Value allowed = farthest.id() < sameHost.id() ? farthest : sameHost;
+        return super.dequeueTaskHelper(executor, host, allowed, speculative);
+      }
+    };
+  }
+
+  /** Whether no executor is running a task. */
+  boolean isIdle() {
+    return taskIdToTaskSetManager().isEmpty();
+  }
+}

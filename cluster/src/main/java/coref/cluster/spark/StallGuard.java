@@ -1,0 +1,47 @@
+package coref.cluster.spark;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.TaskCompletionListener;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends an executor whose task is blocked, say on a dead disk. Its heartbeats would go on, and the
+ * driver cannot tell it from one with much to do. A task that computes may take any time.
+ */
+final class StallGuard {
+  private static final Logger LOG = LoggerFactory.getLogger(StallGuard.class);
+  private static final long PATIENCE_SECONDS = 20;
+
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, ThreadUtils.newGenericThreadFactory("stall-guard"));
+
+  StallGuard() {
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  /** Watches the calling thread until the task ends. */
+  void watch(TaskContext task) {
+    Thread thread = Thread.currentThread();
+    AtomicLong lastCpu = new AtomicLong(-1);
+    Runnable check =
+        () -> {
+          long cpu = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
+          if (cpu > 0 && lastCpu.getAndSet(cpu) == cpu) {
+            Exception where = new Exception(thread.getName());
+            where.setStackTrace(thread.getStackTrace());
+            LOG.error("A task has not moved for {} s; restarting", PATIENCE_SECONDS, where);
+            Runtime.getRuntime().halt(1);
+          }
+        };
+    Future<?> checks = timer.scheduleWithFixedDelay(check, 1, PATIENCE_SECONDS, SECONDS);
+    task.addTaskCompletionListener((TaskCompletionListener) ended -> checks.cancel(false));
+  }
+}
