@@ -22,7 +22,7 @@ public final class Candidate {
 
   /** Reaches the shard servers, whose protocol belongs to the module above. */
   public interface Connector {
-    ShardServers connect(NodeConfig node, Membership membership) throws IOException;
+    ShardServers connect(Membership members) throws IOException;
   }
 
   private Candidate() {}

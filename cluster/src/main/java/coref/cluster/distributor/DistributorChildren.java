@@ -30,7 +30,7 @@ public final class DistributorChildren {
             "distributor",
             candidateMain,
             Math.max(MIN_HEAP_MB, node.memoryMb() / 8),
-            List.of("-Xms16m"),
+            List.of(),
             environment,
             members -> members.voters().contains(node.address())));
   }

@@ -42,8 +42,7 @@ final class Term {
     Membership members = new Membership(curator);
     Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
     placer =
-        new Placer(
-            curator, leaderZnode, members::get, storage.pointer(), servers.connect(node, members));
+        new Placer(curator, leaderZnode, members::get, storage.pointer(), servers.connect(members));
     placer.advance();
     driver = new SparkDriver(node, placer::current);
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
