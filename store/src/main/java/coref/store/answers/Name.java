@@ -101,36 +101,20 @@ record Name(List<String> words) {
    * names may have major words left over.
    */
   int score(Name other) {
-    List<String> mine = new ArrayList<>(words);
-    List<String> theirs = new ArrayList<>(other.words);
-    mine.removeIf(theirs::remove);
-    int typos = pairOff(mine, theirs, Name::isTypo);
-    int initials = pairOff(mine, theirs, Name::isInitial);
-    int myExtra = majorCount(mine);
-    int theirExtra = majorCount(theirs);
-    if (typos > MAX_TYPOS || (myExtra > 0 && theirExtra > 0) || mine.size() == words.size()) {
+    Pairing pairing = new Pairing(words, other.words);
+    int equal = pairing.pairOff(String::equals);
+    int typos = pairing.pairOff(Name::isTypo);
+    int initials = pairing.pairOff(Name::isInitial);
+    int paired = equal + typos + initials;
+    int myExtra = majorCount(words, pairing.mine);
+    int theirExtra = majorCount(other.words, pairing.theirs);
+    if (paired == 0 || typos > MAX_TYPOS || (myExtra > 0 && theirExtra > 0)) {
       return NO_MATCH;
     }
     int extra = myExtra + theirExtra;
-    int minor = mine.size() + theirs.size() - extra;
+    int minor = words.size() + other.words.size() - 2 * paired - extra;
     int cost = typos * TYPO_COST + initials * INITIAL_COST + minor * MINOR_WORD_COST;
     return Math.max(1, EXACT - cost - extra * EXTRA_WORD_COST);
-  }
-
-  private static int pairOff(
-      List<String> mine, List<String> theirs, BiPredicate<String, String> alike) {
-    int before = mine.size();
-    mine.removeIf(
-        word -> {
-          for (int i = 0; i < theirs.size(); i++) {
-            if (alike.test(word, theirs.get(i))) {
-              theirs.remove(i);
-              return true;
-            }
-          }
-          return false;
-        });
-    return before - mine.size();
   }
 
   private static boolean isTypo(String a, String b) {
@@ -141,11 +125,38 @@ record Name(List<String> words) {
     return (a.length() == 1 && b.startsWith(a)) || (b.length() == 1 && a.startsWith(b));
   }
 
-  private static int majorCount(List<String> words) {
+  private static int majorCount(List<String> words, long paired) {
     int count = 0;
-    for (String word : words) {
-      count += isMinor(word) ? 0 : 1;
+    for (int i = 0; i < words.size(); i++) {
+      count += (paired >>> i & 1) == 1 || isMinor(words.get(i)) ? 0 : 1;
     }
     return count;
+  }
+
+  /** Two lists of words, and a bit for each word that has found its partner. */
+  private static final class Pairing {
+    private final List<String> myWords;
+    private final List<String> theirWords;
+    private long mine;
+    private long theirs;
+
+    Pairing(List<String> myWords, List<String> theirWords) {
+      this.myWords = myWords;
+      this.theirWords = theirWords;
+    }
+
+    int pairOff(BiPredicate<String, String> alike) {
+      int pairs = 0;
+      for (int i = 0; i < myWords.size(); i++) {
+        for (int j = 0; j < theirWords.size() && (mine >>> i & 1) == 0; j++) {
+          if ((theirs >>> j & 1) == 0 && alike.test(myWords.get(i), theirWords.get(j))) {
+            mine |= 1L << i;
+            theirs |= 1L << j;
+            pairs++;
+          }
+        }
+      }
+      return pairs;
+    }
   }
 }

@@ -52,6 +52,7 @@ final class Profile {
   private final List<Trait> traits = new ArrayList<>();
   private long size;
   private int tier;
+  private boolean anyLeft;
 
   /** The item of the spelling that is shown, or 0 if it is the first. */
   private long shown;
@@ -122,6 +123,7 @@ final class Profile {
 
   void add(Contribution mention) {
     size += mention.amount();
+    anyLeft |= mention.amount() < 0;
     Spelling spelling = new Spelling(mention.type(), mention.spelling());
     bag.add(spelling.item(), mention.amount(), spelling.text.getBytes(UTF_8));
     for (long term : mention.terms()) {
@@ -153,7 +155,9 @@ final class Profile {
    * @param touched the spellings of the mentions that joined or left
    */
   void save(Shard shard, Collection<Spelling> touched) {
-    traits.removeIf(trait -> bag.count(trait.term()) == 0);
+    if (anyLeft) {
+      traits.removeIf(trait -> bag.count(trait.term()) == 0);
+    }
     traits.sort(Trait.ORDER);
     tier = Namesakes.tier(size, tier);
     ByteWriter header = new ByteWriter().varint(tier).varint(mostUsed(touched));

@@ -7,23 +7,23 @@ import coref.store.answers.NamesLike.Match;
 import coref.store.answers.Namesakes.Namesake;
 import coref.store.answers.Namesakes.Stretch;
 import coref.store.answers.SnapshotReader.Hit;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * One search. It lists the entities with the very name, which takes one shard, and asks for their
- * profiles. Only if those do not fill the page does it ask the lexicon for similar names, and list
- * their entities too. Narrowed by attributes, it reads on in each list until the page is full or
- * the list ends, so it misses no entity however common the name.
+ * One search. It lists the entities with the very name, which takes one shard. Only if those do not
+ * fill the page does it ask the lexicon for similar names, and list their entities too. Then it
+ * asks for the profiles of the best: two steps for a common name, four for a rare one.
+ *
+ * <p>Narrowed by attributes, it checks the candidates' profiles as it goes, and reads on in each
+ * list until the page is full or the list ends. So it misses no entity however common the name.
  */
 final class Search {
   /** How many entities of one name are checked for the attributes at a time. */
@@ -40,20 +40,31 @@ final class Search {
   /** The entities of a name that matches so well, from a position on. */
   private record Source(long name, int score, long from) {}
 
-  private record Candidate(long entity, int score, int tier) {
+  /** An entity with a matching name. {@code profile} is null until it has been fetched. */
+  private static final class Candidate {
     static final Comparator<Candidate> BEST_FIRST =
-        Comparator.comparingInt(Candidate::score).thenComparingInt(Candidate::tier).reversed();
+        Comparator.comparingInt((Candidate candidate) -> -candidate.score)
+            .thenComparingInt(candidate -> -candidate.namesake.tier())
+            .thenComparingLong(candidate -> candidate.namesake.entity());
+
+    final Namesake namesake;
+    int score;
+    Entity profile;
+
+    Candidate(Namesake namesake) {
+      this.namesake = namesake;
+    }
   }
 
   private final Asker asker;
   private final Name name;
   private final Set<Mention.Type> types;
   private final long[] terms;
+  private final boolean narrowed;
   private final int limit;
 
   // One step runs at a time, and each future orders its step before the next.
-  private final Map<String, Hit> hits = new HashMap<>();
-  private final LongSet exact = new LongOpenHashSet();
+  private final Map<Namesake, Candidate> candidates = new HashMap<>();
 
   Search(Asker asker, Query query) {
     this.asker = asker;
@@ -61,6 +72,7 @@ final class Search {
     this.types =
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
     this.terms = Terms.of(query.attrs());
+    this.narrowed = terms.length > 0;
     this.limit = query.limit();
   }
 
@@ -69,13 +81,18 @@ final class Search {
     types.forEach(type -> same.add(new Source(name.key(type), Name.EXACT, Namesakes.START)));
     return drain(same)
         .thenCompose(
+            done -> isFull(Name.EXACT) ? completedFuture(null) : similar().thenCompose(this::drain))
+        .thenCompose(done -> describe(best()))
+        .thenApply(
             done ->
-                hits.size() < limit ? similar().thenCompose(this::drain) : completedFuture(null))
-        .thenApply(done -> hits.values().stream().sorted(BEST_FIRST).limit(limit).toList());
+                best()
+                    .map(found -> new Hit(found.profile, found.score))
+                    .sorted(BEST_FIRST)
+                    .toList());
   }
 
   private CompletableFuture<List<Source>> similar() {
-    int most = terms.length == 0 ? limit : NARROWED_NAMES;
+    int most = narrowed ? NARROWED_NAMES : limit;
     List<NamesLike> questions = new ArrayList<>();
     Lexicon.placesLike(name)
         .forEach(place -> questions.add(new NamesLike(place, name, types, most)));
@@ -94,75 +111,66 @@ final class Search {
 
   /** Reads from the sources for as long as one of them could still better the page. */
   private CompletableFuture<Void> drain(List<Source> sources) {
-    int most = terms.length == 0 ? limit : Math.max(limit, CHECKED_AT_ONCE);
     List<Source> open = sources.stream().filter(source -> !isFull(source.score)).toList();
     if (open.isEmpty()) {
       return completedFuture(null);
     }
+    int most = narrowed ? Math.max(limit, CHECKED_AT_ONCE) : limit;
     return asker
         .askAll(
             open.stream()
                 .map(source -> new EntitiesNamed(source.name, source.from, terms, most))
                 .toList())
         .thenCompose(
-            stretches ->
-                describe(candidates(open, stretches))
-                    .thenCompose(done -> drain(rest(open, stretches))));
+            stretches -> {
+              List<Source> rest = take(open, stretches);
+              return describe(narrowed ? candidates.values().stream() : Stream.empty())
+                  .thenCompose(done -> drain(rest));
+            });
   }
 
-  private boolean isFull(int score) {
-    return hits.size() >= limit
-        && hits.values().stream().filter(hit -> hit.score() >= score).count() >= limit;
-  }
-
-  private static List<Source> rest(List<Source> sources, List<Stretch> stretches) {
+  /** Notes each entity under its best name, and returns the sources that have more. */
+  private List<Source> take(List<Source> sources, List<Stretch> stretches) {
     List<Source> rest = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
-      long next = stretches.get(i).next();
-      if (next != Namesakes.END) {
-        rest.add(new Source(sources.get(i).name, sources.get(i).score, next));
+      Source source = sources.get(i);
+      for (Namesake namesake : stretches.get(i).namesakes()) {
+        Candidate candidate = candidates.computeIfAbsent(namesake, Candidate::new);
+        candidate.score = Math.max(candidate.score, source.score);
+      }
+      if (stretches.get(i).next() != Namesakes.END) {
+        rest.add(new Source(source.name, source.score, stretches.get(i).next()));
       }
     }
     return rest;
   }
 
-  /** Each entity once, under its best name, and no more of them than could reach the page. */
-  private List<Candidate> candidates(List<Source> sources, List<Stretch> stretches) {
-    List<Candidate> candidates = new ArrayList<>();
-    for (int i = 0; i < sources.size(); i++) {
-      for (Namesake namesake : stretches.get(i).namesakes()) {
-        candidates.add(new Candidate(namesake.entity(), sources.get(i).score, namesake.tier()));
-      }
-    }
-    candidates.sort(Candidate.BEST_FIRST);
-    LongSet seen = new LongOpenHashSet(exact);
-    candidates.removeIf(candidate -> !seen.add(candidate.entity));
-    int room = terms.length == 0 ? Math.max(0, limit - hits.size()) : candidates.size();
-    return candidates.subList(0, Math.min(room, candidates.size()));
+  private boolean isFull(int score) {
+    return candidates.size() >= limit
+        && candidates.values().stream().filter(candidate -> candidate.score >= score).count()
+            >= limit;
   }
 
-  private CompletableFuture<Void> describe(List<Candidate> candidates) {
+  private Stream<Candidate> best() {
+    return candidates.values().stream().sorted(Candidate.BEST_FIRST).limit(limit);
+  }
+
+  /** Fetches the profiles that are missing, and drops the entities that lack the attributes. */
+  private CompletableFuture<Void> describe(Stream<Candidate> wanted) {
+    List<Candidate> asked = wanted.filter(candidate -> candidate.profile == null).toList();
     return asker
         .askAll(
-            candidates.stream().map(candidate -> new ProfileOf(candidate.entity, terms)).toList())
+            asked.stream()
+                .map(candidate -> new ProfileOf(candidate.namesake.entity(), terms))
+                .toList())
         .thenAccept(
-            entities -> {
-              for (int i = 0; i < candidates.size(); i++) {
-                keep(candidates.get(i), entities.get(i));
+            profiles -> {
+              for (int i = 0; i < asked.size(); i++) {
+                asked.get(i).profile = profiles.get(i).orElse(null);
+                if (profiles.get(i).isEmpty()) {
+                  candidates.remove(asked.get(i).namesake);
+                }
               }
             });
-  }
-
-  private void keep(Candidate candidate, Optional<Entity> found) {
-    found.ifPresent(
-        entity -> {
-          hits.merge(
-              entity.id(),
-              new Hit(entity, candidate.score),
-              (a, b) -> a.score() >= b.score() ? a : b);
-          if (candidate.score == Name.EXACT) {
-            exact.add(candidate.entity);
-          }
-        });
   }
 }

@@ -33,7 +33,7 @@ final class Terms {
 
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   static long of(String key, String value) {
-    String letters = String.join("", Words.of(value));
+    String letters = Words.joined(value);
     long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
     return Math.max(1, hash & (LIMIT - 1));
   }

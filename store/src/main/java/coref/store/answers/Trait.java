@@ -33,17 +33,26 @@ record Trait(String key, String value) {
 
   /** The most telling of a mention's attributes. */
   static List<Trait> of(Map<String, String> attrs) {
-    List<Trait> traits = new ArrayList<>();
-    attrs.forEach(
-        (key, value) -> {
-          if (key.length() + value.length() <= MAX_LENGTH
-              && !value.isBlank()
-              && value.indexOf(';') < 0) {
-            traits.add(new Trait(key, value));
-          }
-        });
-    traits.sort(ORDER);
-    return traits.subList(0, Math.min(SHOWN, traits.size()));
+    List<Trait> traits = new ArrayList<>(SHOWN);
+    for (int i = 0; i < TELLING.size() && traits.size() < SHOWN; i++) {
+      offer(TELLING.get(i), attrs.get(TELLING.get(i)), traits);
+    }
+    for (Map.Entry<String, String> attr : attrs.entrySet()) {
+      if (traits.size() < SHOWN && !TELLING.contains(attr.getKey())) {
+        offer(attr.getKey(), attr.getValue(), traits);
+      }
+    }
+    return traits;
+  }
+
+  /** Leaves out lists, and what is too long to take in at a glance. */
+  private static void offer(String key, String value, List<Trait> traits) {
+    if (value != null
+        && key.length() + value.length() <= MAX_LENGTH
+        && !value.isBlank()
+        && value.indexOf(';') < 0) {
+      traits.add(new Trait(key, value));
+    }
   }
 
   long term() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * Splits text into words without case, accents or script. The directory's rows depend on it, so it
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Words {
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;
+  private static final Pattern MARKS = Pattern.compile("\\p{Mn}");
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
 
   /** Loaded on first need, since that takes most of a second. */
@@ -36,6 +38,22 @@ final class Words {
       }
     }
     return words;
+  }
+
+  /** The words run together. Most attribute values take the short way, which makes no words. */
+  static String joined(String text) {
+    if (!isAscii(text)) {
+      return String.join("", of(text));
+    }
+    char[] letters = new char[text.length()];
+    int length = 0;
+    for (int i = 0; i < letters.length; i++) {
+      char c = text.charAt(i);
+      if (Character.isLetterOrDigit(c)) {
+        letters[length++] = Character.toLowerCase(c);
+      }
+    }
+    return new String(letters, 0, length);
   }
 
   /** Runs of letters and digits, in lower case. An apostrophe does not end one. */
@@ -73,7 +91,10 @@ final class Words {
   private static String latin(String word) {
     String latin = LATIN.get(word);
     if (latin == null) {
-      latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
+      latin = MARKS.matcher(Normalizer.normalize(word, Normalizer.Form.NFD)).replaceAll("");
+      if (!isAscii(latin)) {
+        latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
+      }
       if (LATIN.size() >= CACHED_WORDS) {
         LATIN.clear();
       }

@@ -1,0 +1,171 @@
+package coref.store.epoch;
+
+import com.sun.management.OperatingSystemMXBean;
+import coref.corpus.Corpus;
+import coref.corpus.Planted;
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Change;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.store.Cut;
+import coref.store.EpochReport;
+import coref.store.Manifest;
+import coref.store.answers.Directory;
+import coref.store.answers.Query;
+import coref.store.answers.ShardAnswers;
+import coref.store.answers.SnapshotReader;
+import coref.store.compaction.Compactor;
+import coref.store.local.LocalStorage;
+import coref.store.segment.SegmentFolder;
+import coref.store.segment.ShardView;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Measures the directory alone, on real segments, with the planted truth as the assignment. */
+public final class DirectoryTrial {
+  private static final int SHARDS = 8;
+  private static final int EPOCH_MENTIONS = 500_000;
+  private static final int QUERIES = 20_000;
+  private static final List<String> TABLES = List.of("branches", "profiles", "namesakes", "lexicon");
+
+  private final Corpus corpus;
+  private final Site site;
+  private final PoolWorkers pool;
+  private final List<ShardView> views = new ArrayList<>();
+  private Manifest manifest = Manifest.empty(SHARDS, 0);
+  private long requests;
+
+  private DirectoryTrial(Corpus corpus, Path folder) throws IOException {
+    this.corpus = corpus;
+    LocalStorage storage = LocalStorage.open(folder, SHARDS);
+    site = new Site(storage, new SegmentFolder(folder.resolve("segments"), storage.blobs()));
+    pool = new PoolWorkers(site, 4);
+  }
+
+  /** Takes the number of mentions, the profile and an empty folder. */
+  public static void main(String[] args) throws IOException {
+    Recipe recipe = Recipe.of(Profile.valueOf(args[1]), 1, Long.parseLong(args[0]));
+    DirectoryTrial trial = new DirectoryTrial(new Corpus(recipe), Path.of(args[2]));
+    for (long from = 0; from < recipe.mentions(); from += EPOCH_MENTIONS) {
+      trial.epoch(0, from, Math.min(recipe.mentions(), from + EPOCH_MENTIONS));
+    }
+    for (int day = 1; day <= 3; day++) {
+      trial.epoch(day, 0, recipe.dayMentions());
+    }
+    trial.disk(recipe.mentions() + 3 * recipe.dayMentions());
+    trial.queries();
+    System.exit(0);
+  }
+
+  private void epoch(int day, long from, long to) throws IOException {
+    List<Planted> planted = new ArrayList<>();
+    corpus.forEach(day, from, to, planted::add);
+    try (EpochWorkers workers = pool.begin(manifest)) {
+      workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
+      planted.clear();
+      long start = cpuNanos();
+      Directory.update(workers, Resolution.EMPTY);
+      System.out.printf("day %d: %.1f us of CPU a mention;", day, (cpuNanos() - start) / 1e3 / (to - from));
+      for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {
+        System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));
+      }
+      System.out.println();
+      long epoch = manifest.epoch() + 1;
+      var stacks = WriteSegments.stacks(workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT)));
+      manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
+    }
+    views.forEach(ShardView::close);
+    views.clear();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      views.add(site.segments().open(manifest, shard));
+    }
+  }
+
+  private static void assign(Shard shard, Planted planted) {
+    long handle = Lookup.keyOf(planted.mention().id());
+    if (shard.sharding().shardOf(handle) == shard.index()) {
+      ByteWriter row = new ByteWriter();
+      planted.mention().writeTo(row);
+      shard.put(Tables.MENTIONS, handle, row.toBytes());
+      shard.put(Tables.of(0).assignments(), handle, new Assignment(entity(planted), Ids.NONE).toRow());
+      shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
+    }
+  }
+
+  private static long entity(Planted planted) {
+    return Sharding.key(Hashes.of(planted.entity(), 0));
+  }
+
+  /** Copies each table into segments of its own, to weigh it. */
+  private void disk(long mentions) {
+    for (String name : TABLES) {
+      Table table = new Table(32 + TABLES.indexOf(name), name, Table.Kind.PACKED);
+      try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0))) {
+        long rows = workers.run((shard, mail, tally) -> views.get(shard.index()).scan(table, (key, row) -> {
+          shard.put(table, key, row);
+          tally.add("rows", 1);
+          return true;
+        })).get("rows");
+        long bytes = workers.run(new WriteSegments(1, Compactor.Limits.DEFAULT)).get(WriteSegments.DELTA_BYTES);
+        System.out.printf("%s: %.2f rows and %.1f bytes a mention%n", name, (double) rows / mentions, (double) bytes / mentions);
+      }
+    }
+  }
+
+  private void queries() {
+    Random random = new Random(1);
+    List<Planted> sample = new ArrayList<>();
+    for (int i = 0; i < QUERIES; i++) {
+      sample.add(corpus.mention(0, random.nextLong(corpus.size(0))));
+    }
+    search("warm-up", sample, m -> new Query(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search("name", sample, m -> new Query(m.name(), m.type(), Map.of(), 10));
+    search("name with a typo", sample, m -> new Query(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search("name and attributes", sample.subList(0, 2000), m -> new Query(m.name(), m.type(), m.attrs(), 10));
+    search("hot name", sample, m -> new Query(Corpus.HOT_NAME, null, Map.of(), 10));
+    search("hot name, absent value", sample.subList(0, 100), m -> new Query(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
+  }
+
+  private static String mistyped(String name, Random random) {
+    int at = random.nextInt(name.length());
+    return Character.isLetter(name.charAt(at)) ? name.substring(0, at) + 'x' + name.substring(at + 1) : name;
+  }
+
+  private void search(String label, List<Planted> sample, Function<Mention, Query> query) {
+    SnapshotReader reader = new SnapshotReader(manifest, (epoch, shard, request) -> {
+      requests++;
+      return CompletableFuture.completedFuture(ShardAnswers.answer(views.get(shard), Resolution.EMPTY, request));
+    });
+    requests = 0;
+    int missed = 0;
+    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (Planted planted : sample) {
+      List<SnapshotReader.Hit> hits = reader.search(query.apply(planted.mention())).join();
+      String wanted = Ids.format(entity(planted));
+      missed += hits.size() < 10 && hits.stream().noneMatch(hit -> hit.entity().id().equals(wanted)) ? 1 : 0;
+    }
+    long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
+    System.out.printf("%s: %.0f us and %.1f requests a search; %.2f%% missed with room on the page%n", label, nanos / 1e3 / sample.size(), (double) requests / sample.size(), 100.0 * missed / sample.size());
+  }
+
+  private static long cpuNanos() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+  }
+}
