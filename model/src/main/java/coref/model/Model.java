@@ -1,12 +1,24 @@
 package coref.model;
 
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.fitting.Fit;
+import coref.model.fitting.Observation;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /** Frozen weights that turn mentions into summaries. Immutable, and of bounded size. */
 public final class Model {
   /** Scores are integers in units of one nat divided by this. */
   public static final int NAT = 1024;
+
+  private static final int MAGIC = 0x4c444d43;
+
+  /** Raise it whenever the bytes, the features or the factors change. */
+  private static final int FORMAT = 1;
+
+  /** More rounds change little, and let relatives pass for noise. */
+  private static final int ROUNDS = 2;
 
   /** Finds a partition with a high score. Fitting calls it between estimates. */
   public interface Search {
@@ -15,19 +27,47 @@ public final class Model {
   }
 
   private final long corpusSize;
+  private final Weights persons;
+  private final Weights companies;
+  private volatile String version;
 
-  private Model(long corpusSize) {
+  private Model(long corpusSize, Weights persons, Weights companies) {
     this.corpusSize = corpusSize;
+    this.persons = persons;
+    this.companies = companies;
   }
 
-  /** Fits without labels. The same sample gives the same bytes, on any JVM. */
+  /**
+   * Fits without labels, by hard EM: resolves the sample, estimates the weights as if the result
+   * were true, and repeats. The same sample gives the same bytes, on any JVM.
+   */
   public static Model fit(Sample sample, Search search) {
-    return new Model(sample.offered());
+    Fit persons = sample.fit(Mention.Type.PERSON);
+    Fit companies = sample.fit(Mention.Type.COMPANY);
+    Model model = new Model(sample.offered(), persons.guess(), companies.guess());
+    for (int round = 0; round < ROUNDS; round++) {
+      model =
+          new Model(
+              sample.offered(),
+              persons.estimate(model.resolve(persons, model.persons, search)),
+              companies.estimate(model.resolve(companies, model.companies, search)));
+    }
+    return model;
+  }
+
+  private int[] resolve(Fit fit, Weights weights, Search search) {
+    List<Summary> mentions =
+        fit.observations().stream()
+            .map(Observation::features)
+            .map(features -> Summary.of(features, weights))
+            .toList();
+    return mentions.isEmpty() ? new int[0] : search.partition(this, mentions);
   }
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
-    return new Summary(Hashes.of(mention.type() + mention.name().toLowerCase(Locale.ROOT)));
+    return Summary.of(
+        Features.of(mention), mention.type() == Mention.Type.PERSON ? persons : companies);
   }
 
   /** A summary of no mentions, to add others to. */
@@ -37,12 +77,15 @@ public final class Model {
 
   /** Reads what {@link Summary#writeTo} wrote under this model. */
   public Summary read(ByteReader in) {
-    return Summary.read(in);
+    return Summary.read(in, persons, companies);
   }
 
   /** A short name that changes whenever the bytes do. */
   public String version() {
-    return Long.toHexString(Hashes.of(toBytes()));
+    if (version == null) {
+      version = Long.toHexString(Hashes.of(toBytes()));
+    }
+    return version;
   }
 
   /** How many mentions the corpus had when this was fitted. */
@@ -50,12 +93,30 @@ public final class Model {
     return corpusSize;
   }
 
+  /** A magic number, the format, the corpus's size, each type's weights, and a checksum. */
   public byte[] toBytes() {
-    return new ByteWriter().varint(corpusSize).toBytes();
+    ByteWriter out = new ByteWriter().fixed32(MAGIC).fixed32(FORMAT).varint(corpusSize);
+    persons.writeTo(out);
+    companies.writeTo(out);
+    return out.fixed64(Hashes.of(out.toBytes())).toBytes();
   }
 
   /** Reads {@link #toBytes}, or throws {@link BadInputException} if it is no intact model. */
   public static Model fromBytes(byte[] bytes) {
-    return new Model(new ByteReader(bytes).varint());
+    ByteReader in = new ByteReader(bytes);
+    if (bytes.length < 16 || in.fixed32() != MAGIC) {
+      throw new BadInputException("not a model; use the file \"model\" that coref export writes");
+    }
+    int format = in.fixed32();
+    if (format != FORMAT) {
+      throw new BadInputException(
+          "the model has format " + format + ", and this coref reads " + FORMAT + "; fit it again");
+    }
+    int end = bytes.length - Long.BYTES;
+    if (Hashes.of(Arrays.copyOf(bytes, end))
+        != new ByteReader(Arrays.copyOfRange(bytes, end, bytes.length)).fixed64()) {
+      throw new BadInputException("the model is damaged: its checksum is wrong; copy it again");
+    }
+    return new Model(in.varint(), Weights.read(in, true), Weights.read(in, false));
   }
 }

@@ -1,33 +1,120 @@
 package coref.model;
 
+import coref.model.features.Features;
+import coref.model.features.Name;
+import coref.model.features.Words;
+import coref.model.fitting.Fit;
+import coref.model.fitting.Observation;
+import coref.model.fitting.Reservoir;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * A bounded view of a corpus, to fit a model on. It depends on the set of mentions offered, not on
  * their order.
+ *
+ * <p>It has two parts. A uniform one shows how common each value is, but in a large corpus hardly
+ * ever holds two mentions of one entity. The other takes whole <i>clans</i> (all who have one
+ * family name, or one first word), and shows how an entity's mentions differ, and how relatives do.
  */
 public final class Sample {
-  private long offered;
+  private static final int UNIFORM = 60_000;
+  private static final int BY_CLAN = 30_000;
+  private static final int PER_CLAN = 400;
+
+  /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
+  private static final int MOST_BYTES = 1 << 15;
+
+  private final long[] offered = new long[Mention.Type.values().length];
+  private final Reservoir uniform;
+  private final Reservoir clans;
 
   /**
    * An empty sample of one of {@code parts} equal, random shares of a corpus. All parts together
    * take about as many bytes as a sample of the whole.
    */
-  public Sample(int parts) {}
+  public Sample(int parts) {
+    uniform = new Reservoir(share(UNIFORM, parts), 1);
+    clans = new Reservoir(share(BY_CLAN, parts), share(PER_CLAN, parts));
+  }
+
+  /** With room for chance, so that the parts nearly always hold all that the whole would. */
+  private static int share(int whole, int parts) {
+    double mean = (double) whole / parts;
+    return parts == 1 ? whole : (int) (mean + 4 * Math.sqrt(mean) + 2);
+  }
 
   public void offer(Mention mention) {
-    offered++;
+    offered[mention.type().ordinal()]++;
+    long id = Hashes.of(mention.id());
+    Name name = Name.of(mention);
+    long clan = Hashes.of(mention.type().ordinal(), Words.sound(name.clan(mention.type())));
+    if (uniform.wants(id) || clans.wants(clan)) {
+      ByteWriter out = new ByteWriter();
+      mention.writeTo(out);
+      if (out.size() <= MOST_BYTES) {
+        byte[] bytes = out.toBytes();
+        uniform.offer(id, 0, bytes);
+        // A clan that is too large keeps whole names, so that its entities stay whole.
+        long words = Words.sound(name.words().get(0) + name.words().get(name.words().size() - 1));
+        clans.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
+      }
+    }
   }
 
   /** Adds the sample of a disjoint share, as written by {@link #toBytes}. */
   public void merge(byte[] part) {
-    offered += new ByteReader(part).varint();
+    ByteReader in = new ByteReader(part);
+    for (int type = 0; type < offered.length; type++) {
+      offered[type] += in.varint();
+    }
+    uniform.merge(in);
+    clans.merge(in);
   }
 
   public byte[] toBytes() {
-    return new ByteWriter().varint(offered).toBytes();
+    ByteWriter out = new ByteWriter();
+    for (long count : offered) {
+      out.varint(count);
+    }
+    uniform.writeTo(out);
+    clans.writeTo(out);
+    return out.toBytes();
   }
 
   /** How many mentions were offered, kept or not. */
   public long offered() {
-    return offered;
+    return offered[0] + offered[1];
+  }
+
+  /** The fit of one type's weights to this sample. */
+  Fit fit(Mention.Type type) {
+    Map<Long, Mention> drawn = mentions(uniform, type);
+    Map<Long, Mention> byClan = mentions(clans, type);
+    Map<Long, Mention> all = new TreeMap<>(drawn);
+    all.putAll(byClan);
+    List<Observation> observations = new ArrayList<>();
+    all.forEach(
+        (id, mention) ->
+            observations.add(
+                new Observation(
+                    Features.of(mention),
+                    drawn.containsKey(id),
+                    uniform.isWhole() || byClan.containsKey(id))));
+    return new Fit(type, offered[type.ordinal()], observations);
+  }
+
+  private static Map<Long, Mention> mentions(Reservoir reservoir, Mention.Type type) {
+    Map<Long, Mention> mentions = new HashMap<>();
+    for (byte[] bytes : reservoir.items()) {
+      Mention mention = Mention.readFrom(new ByteReader(bytes));
+      if (mention.type() == type) {
+        mentions.put(Hashes.of(mention.id()), mention);
+      }
+    }
+    return mentions;
   }
 }

@@ -1,61 +1,191 @@
 package coref.model;
 
+import coref.model.factors.Bag;
+import coref.model.factors.FieldTokens;
+import coref.model.factors.Keys;
+import coref.model.factors.Slot;
+import coref.model.factors.Trait;
+import coref.model.factors.TraitValues;
+import coref.model.factors.Value;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
- * The sufficient statistics of a set of mentions. Its score depends on the set alone, and a change
- * costs what it moves. Not thread-safe.
+ * The sufficient statistics of a set of mentions of one type. Its score depends on the set alone,
+ * and a change costs what it moves. Not thread-safe, even to ask for a gain.
  */
 public final class Summary {
-  private final TreeMap<Long, Long> names = new TreeMap<>();
+  /** The gain of joining a person and a company: far below any other, and safe to add to. */
+  private static final long NEVER = Long.MIN_VALUE / 1024;
 
-  Summary() {}
+  private static final int TRAITS = Trait.ALL.size();
+  private static final double TEXT = 6;
+  private static final double CHANCE = 0.02;
 
-  Summary(long name) {
-    names.put(name, 1L);
+  /** Null while there are no mentions. */
+  private Weights weights;
+
+  private long size;
+
+  /** By trait; null where no mention ever gave one. */
+  private final Slot[] slots = new Slot[TRAITS];
+
+  private final Bag values;
+  private final Bag present;
+  private final Bag words;
+  private long texts;
+  private long ownSquares;
+
+  Summary() {
+    this(null, new FieldTokens(new Bag(), new Bag(), new Bag()));
+  }
+
+  private Summary(Weights weights, FieldTokens tokens) {
+    this.weights = weights;
+    values = tokens.values();
+    present = tokens.present();
+    words = tokens.words();
+  }
+
+  static Summary of(Features features, Weights weights) {
+    Summary summary = new Summary(weights, FieldTokens.of(features.fields(), weights));
+    summary.size = 1;
+    summary.texts = summary.words.isEmpty() ? 0 : 1;
+    summary.ownSquares = summary.words.sums().squares();
+    for (Trait trait : Trait.ALL) {
+      Value value = TraitValues.of(trait, features, weights);
+      if (value != null) {
+        summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
+      }
+    }
+    return summary;
   }
 
   /** How many mentions. */
   public long size() {
-    return names.values().stream().mapToLong(n -> n).sum();
+    return size;
   }
 
   /** The entity's term of the corpus's score, in 1/{@link Model#NAT}. One mention scores 0. */
   public long score() {
-    return size() == 0 ? 0 : Model.NAT * (5 * (size() - 1) - 1000L * (names.size() - 1));
+    if (size <= 1) {
+      return 0;
+    }
+    long score =
+        prior(size) + shared(values.sums(), present.sums()) + text(words.sums(), texts, ownSquares);
+    for (Slot slot : slots) {
+      score += slot == null ? 0 : slot.score();
+    }
+    return score;
   }
 
   /** The score by named factor. The terms add up to {@link #score}. */
   public Map<String, Long> terms() {
-    return Map.of("name", score());
+    Map<String, Long> terms = new LinkedHashMap<>();
+    terms.put("prior", prior(size));
+    for (Trait trait : Trait.ALL) {
+      Slot slot = slots[trait.ordinal()];
+      terms.put(trait.label(), slot == null ? 0 : slot.score());
+    }
+    terms.put("attributes", shared(values.sums(), present.sums()));
+    terms.put("text", text(words.sums(), texts, ownSquares));
+    return terms;
   }
 
-  /** Adds a disjoint set, which stays unchanged. Costs the size of {@code other}. */
+  private long prior(long mentions) {
+    return mentions <= 1 ? 0 : -(mentions - 1) * weights.prior();
+  }
+
+  private static long shared(Bag.Sums values, Bag.Sums present) {
+    return values.repeated() - present.repeated();
+  }
+
+  private static long text(Bag.Sums words, long texts, long ownSquares) {
+    if (texts < 2) {
+      return 0;
+    }
+    double pairs = (words.squares() - ownSquares) / 2.0 / 1600 - CHANCE * texts * (texts - 1) / 2;
+    return Math.round(Model.NAT * TEXT * pairs / Math.sqrt(texts / 2.0));
+  }
+
+  /**
+   * Adds a disjoint set of the same type, which stays unchanged. Costs the size of {@code other}.
+   */
   public void add(Summary other) {
-    other.names.forEach((name, n) -> names.merge(name, n, Long::sum));
+    if (size == 0) {
+      weights = other.weights;
+      Arrays.fill(slots, null);
+    } else if (!sameType(other)) {
+      throw new IllegalArgumentException("A person and a company cannot be one entity");
+    }
+    change(other, 1);
   }
 
   /** Takes a subset away, which stays unchanged. Costs the size of {@code part}. */
   public void remove(Summary part) {
-    part.names.forEach((name, n) -> names.merge(name, -n, (a, b) -> a + b == 0 ? null : a + b));
+    change(part, -1);
+  }
+
+  private void change(Summary other, int sign) {
+    size += sign * other.size;
+    texts += sign * other.texts;
+    ownSquares += sign * other.ownSquares;
+    values.add(other.values, sign);
+    present.add(other.present, sign);
+    words.add(other.words, sign);
+    for (int t = 0; t < TRAITS; t++) {
+      if (other.has(t)) {
+        if (slots[t] == null) {
+          slots[t] = new Slot(weights.noise().get(t));
+        }
+        slots[t].add(other.slots[t], sign);
+      }
+    }
   }
 
   /** f(this + other) - f(this) - f(other). Changes neither; costs the smaller of the two. */
   public long gain(Summary other) {
-    long before = score() + other.score();
-    add(other);
-    long after = score();
-    remove(other);
-    return after - before;
+    if (other.size > size) {
+      return other.gain(this);
+    }
+    return sameType(other) ? scoreWith(other, 1) - score() - other.score() : NEVER;
   }
 
   /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
   public long hold(Summary part) {
-    remove(part);
-    long gain = gain(part);
-    add(part);
-    return gain;
+    return score() - scoreWith(part, -1) - part.score();
+  }
+
+  private long scoreWith(Summary other, int sign) {
+    if (size + sign * other.size <= 1) {
+      return 0;
+    }
+    long score =
+        prior(size + sign * other.size)
+            + shared(values.sumsWith(other.values, sign), present.sumsWith(other.present, sign))
+            + text(
+                words.sumsWith(other.words, sign),
+                texts + sign * other.texts,
+                ownSquares + sign * other.ownSquares);
+    for (int t = 0; t < TRAITS; t++) {
+      if (has(t)) {
+        score += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
+      } else if (other.has(t)) {
+        score += other.slots[t].score();
+      }
+    }
+    return score;
+  }
+
+  private boolean has(int trait) {
+    return slots[trait] != null && !slots[trait].isEmpty();
+  }
+
+  private boolean sameType(Summary other) {
+    return other.size == 0 || weights.person() == other.weights.person();
   }
 
   /**
@@ -63,28 +193,76 @@ public final class Summary {
    * its entity, and with few others. Mentions of different types share none.
    */
   public long[] keys() {
-    return new long[] {names.firstKey()};
+    return keySource().all();
   }
 
   /** Of a single mention: the hash of its name, alike for the usual ways to write one name. */
   public long nameKey() {
-    return names.firstKey();
+    return keySource().nameKey();
   }
 
   /** Of a single mention: a hash that divides the mentions of a very common name, by entity. */
   public long furtherKey() {
-    return 0;
+    return keySource().furtherKey();
   }
 
+  private Keys keySource() {
+    return new Keys(
+        weights.person(),
+        leader(Trait.NAME),
+        leader(Trait.BIRTH_DATE),
+        leader(Trait.IDENTIFIER),
+        values,
+        words);
+  }
+
+  private Value leader(Trait trait) {
+    return has(trait.ordinal()) ? slots[trait.ordinal()].leader() : null;
+  }
+
+  /** Equal sets write equal bytes. */
   public void writeTo(ByteWriter out) {
-    out.varint(names.size());
-    names.forEach((name, n) -> out.fixed64(name).varint(n));
+    out.varint(size);
+    if (size == 0) {
+      return;
+    }
+    int flags = weights.person() ? 1 : 0;
+    for (int t = 0; t < TRAITS; t++) {
+      flags |= has(t) ? 2 << t : 0;
+    }
+    out.varint(flags);
+    values.writeTo(out, size == 1);
+    present.writeTo(out, size == 1);
+    words.writeTo(out, size == 1);
+    if (size > 1) {
+      out.varint(texts).varint(ownSquares);
+    }
+    for (int t = 0; t < TRAITS; t++) {
+      if (has(t)) {
+        slots[t].writeTo(out, size == 1);
+      }
+    }
   }
 
-  static Summary read(ByteReader in) {
-    Summary summary = new Summary();
-    for (int left = in.count(); left > 0; left--) {
-      summary.names.put(in.fixed64(), in.varint());
+  static Summary read(ByteReader in, Weights persons, Weights companies) {
+    long size = in.varint();
+    if (size == 0) {
+      return new Summary();
+    }
+    boolean single = size == 1;
+    int flags = in.count();
+    Weights weights = (flags & 1) == 1 ? persons : companies;
+    Summary summary =
+        new Summary(
+            weights,
+            new FieldTokens(Bag.read(in, single), Bag.read(in, single), Bag.read(in, single)));
+    summary.size = size;
+    summary.texts = single ? (summary.words.isEmpty() ? 0 : 1) : in.varint();
+    summary.ownSquares = single ? summary.words.sums().squares() : in.varint();
+    for (int t = 0; t < TRAITS; t++) {
+      if ((flags & 2 << t) != 0) {
+        summary.slots[t] = Slot.read(in, weights.noise().get(t), single);
+      }
     }
     return summary;
   }

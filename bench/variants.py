@@ -1,0 +1,92 @@
+#!/usr/bin/env python3
+"""Derives harder and odder labelled sets from public ones, to catch a model that fits only those.
+
+    bench/variants.py DATA OUT
+
+DATA holds historical_50k, febrl3, patstat_companies and aminer_authors, each a folder with
+mentions.ndjson and truth.tsv. OUT gets one such folder for each of them and for each variant.
+"""
+import collections
+import json
+import pathlib
+import random
+import sys
+
+
+def load(folder):
+    """A list of (entity, mention)."""
+    truth = dict(line.split("\t") for line in (folder / "truth.tsv").read_text().splitlines())
+    with open(folder / "mentions.ndjson") as lines:
+        return [(folder.name + truth[m["id"]], m) for m in map(json.loads, lines)]
+
+
+def save(folder, rows):
+    folder.mkdir(parents=True, exist_ok=True)
+    with open(folder / "mentions.ndjson", "w") as mentions, open(folder / "truth.tsv", "w") as truth:
+        for number, (entity, mention) in enumerate(rows):
+            print(json.dumps({**mention, "id": f"m{number}"}), file=mentions)
+            print(f"m{number}\t{entity}", file=truth)
+
+
+def thin(rows, entities, sizes):
+    """Some of the entities, each cut to a size that is drawn from `sizes`."""
+    chance = random.Random(1)
+    groups = collections.defaultdict(list)
+    for row in rows:
+        groups[row[0]].append(row)
+    kept = chance.sample(list(groups.values()), min(entities, len(groups)))
+    return [row for group in kept for row in group[: chance.choice(sizes)]]
+
+
+def with_attrs(rows, change):
+    return [(entity, {**m, "attrs": change(m.get("attrs", {}))}) for entity, m in rows]
+
+
+def unknown_keys(rows):
+    return with_attrs(rows, lambda attrs: {"x_" + key: value for key, value in attrs.items()})
+
+
+def without(rows, *keys):
+    return with_attrs(rows, lambda attrs: {k: v for k, v in attrs.items() if k not in keys})
+
+
+def as_text(rows):
+    """Every attribute folded into the context."""
+    return [
+        (entity, {**m, "attrs": {}, "context": ". ".join([m.get("context", ""), *m["attrs"].values()])})
+        for entity, m in rows
+    ]
+
+
+def commonest_names(rows, count):
+    names = dict(collections.Counter(m["name"] for _, m in rows).most_common(count))
+    return [row for row in rows if row[1]["name"] in names]
+
+
+def variants(data):
+    sets = {folder.name: load(folder) for folder in sorted(data.iterdir())}
+    history, febrl = sets["historical_50k"], sets["febrl3"]
+    patents, authors = sets["patstat_companies"], sets["aminer_authors"]
+    everything = 10**9
+    return sets | {
+        "historical_300": thin(history, 60, [5]),
+        "historical_pairs": thin(history, everything, [1, 2]),
+        "historical_singles": thin(history, everything, [1] * 9 + [2]),
+        "historical_unknown": unknown_keys(thin(history, 1500, [1, 2, 3, 20])),
+        "febrl_300": thin(febrl, 200, [2]),
+        "febrl_sparse": without(febrl, "identifier", "address", "postcode"),
+        "febrl_unknown": unknown_keys(thin(febrl, everything, [2])),
+        "patstat_300": thin(patents, everything, [5]),
+        "patstat_names": with_attrs(patents, lambda attrs: {}),
+        "aminer_one_name": commonest_names(authors, 1),
+        "aminer_five_names": commonest_names(authors, 5),
+        "aminer_text": as_text(authors),
+        "mixture": authors + patents + febrl,
+    }
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    for name, rows in variants(pathlib.Path(sys.argv[1])).items():
+        save(pathlib.Path(sys.argv[2]) / name, rows)

@@ -1,0 +1,45 @@
+package coref.model.factors;
+
+/** Compares dates and identifiers. */
+final class Codes {
+  /** A code is one slip away from some forty others, any of which a stranger may have. */
+  private static final int SLIP = Value.units(3.5);
+
+  private Codes() {}
+
+  static Link compareDates(Value value, Value leader) {
+    String a = value.first();
+    String b = leader.first();
+    int evidence = Math.min(value.weight, leader.weight);
+    if (b.startsWith(a) || a.startsWith(b)) {
+      return new Link(a.length() < b.length() ? Relation.PART : Relation.REFINEMENT, evidence);
+    }
+    int length = Math.min(a.length(), b.length());
+    if (length == 8
+        && a.regionMatches(0, b, 0, 4)
+        && a.regionMatches(4, b, 6, 2)
+        && a.regionMatches(6, b, 4, 2)) {
+      return new Link(Relation.TYPO, evidence);
+    }
+    return slips(a.substring(0, length), b.substring(0, length), length / 3, evidence);
+  }
+
+  static Link compareIdentifiers(Value value, Value leader) {
+    String a = value.first();
+    String b = leader.first();
+    if (a.length() == b.length() && a.regionMatches(0, b, 0, a.length() - 2)) {
+      // Those who register together get neighbouring numbers.
+      return new Link(Relation.VARIANT, 0);
+    }
+    return slips(a, b, Math.min(2, a.length() / 3), Math.min(value.weight, leader.weight));
+  }
+
+  private static Link slips(String a, String b, int most, int evidence) {
+    int slips = Typos.between(a, b, most);
+    if (slips > most) {
+      return Link.CONFLICT;
+    }
+    return new Link(
+        slips == 1 ? Relation.TYPO : Relation.TYPOS, Math.max(0, evidence - slips * SLIP));
+  }
+}

@@ -1,0 +1,27 @@
+package coref.model.factors;
+
+import java.util.List;
+
+/** How a value of a slot differs from another, from the most harmless way to the least. */
+public enum Relation {
+  /** It says the same or less: an initial, a nickname, a year for a date. */
+  PART,
+  /** It says more, and contradicts nothing. */
+  REFINEMENT,
+  /** One slip of the hand. */
+  TYPO,
+  /** Two slips. */
+  TYPOS,
+  /** Alike, but in the way that relatives are too: a word more, the next serial number. */
+  VARIANT,
+  /** Another family name or brand, as after a marriage or a takeover. */
+  RENAMING,
+  /** None of these. */
+  CONFLICT;
+
+  public static final List<Relation> ALL = List.of(values());
+
+  Relation worse(Relation other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
+}

@@ -1,0 +1,39 @@
+package coref.model.factors;
+
+/** Counts slips of the hand: a character added, dropped, replaced, or swapped with the next. */
+final class Typos {
+  private Typos() {}
+
+  /**
+   * The number of slips between two texts, or {@code most + 1} if there are more. Commons Text's
+   * distances fill a table for each pair; with so small a limit, trying each slip is much faster.
+   */
+  static int between(String a, String b, int most) {
+    return Math.abs(a.length() - b.length()) > most ? most + 1 : between(a, 0, b, 0, most);
+  }
+
+  private static int between(String a, int i, String b, int j, int most) {
+    while (i < a.length() && j < b.length() && a.charAt(i) == b.charAt(j)) {
+      i++;
+      j++;
+    }
+    int restOfA = a.length() - i;
+    int restOfB = b.length() - j;
+    if (restOfA == 0 || restOfB == 0) {
+      return Math.min(restOfA + restOfB, most + 1);
+    }
+    if (most == 0 || Math.abs(restOfA - restOfB) > most) {
+      return most + 1;
+    }
+    int rest = between(a, i + 1, b, j + 1, most - 1);
+    rest = Math.min(rest, between(a, i + 1, b, j, most - 1));
+    rest = Math.min(rest, between(a, i, b, j + 1, most - 1));
+    if (restOfA > 1
+        && restOfB > 1
+        && a.charAt(i) == b.charAt(j + 1)
+        && a.charAt(i + 1) == b.charAt(j)) {
+      rest = Math.min(rest, between(a, i + 2, b, j + 2, most - 1));
+    }
+    return 1 + rest;
+  }
+}

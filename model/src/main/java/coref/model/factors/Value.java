@@ -1,0 +1,106 @@
+package coref.model.factors;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Model;
+import coref.model.features.Name;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A value of a slot, with its weights baked in: the words of a name, or a single code. Under one
+ * model, equal words have equal weights.
+ */
+public final class Value implements Comparable<Value> {
+  /** Weights are stored in eighths of a nat, so that most fit a byte. */
+  static final int PER_NAT = 8;
+
+  /** The score of one stored unit of weight. */
+  static final int UNIT = Model.NAT / PER_NAT;
+
+  final String[] words;
+
+  /** For each word, how unlikely it is that a stranger has it too. */
+  final int[] weights;
+
+  final int weight;
+  private final int hash;
+
+  Value(String[] words, int[] weights) {
+    this.words = words;
+    this.weights = weights;
+    int sum = 0;
+    int code = 0;
+    for (int i = 0; i < words.length; i++) {
+      sum += weights[i];
+      code = code * 1_000_003 + words[i].hashCode();
+    }
+    this.weight = sum;
+    this.hash = code;
+  }
+
+  Value(String code, int weight) {
+    this(new String[] {code}, new int[] {weight});
+  }
+
+  static int units(double nats) {
+    return (int) Math.round(nats * PER_NAT);
+  }
+
+  String first() {
+    return words[0];
+  }
+
+  String last() {
+    return words[words.length - 1];
+  }
+
+  void writeTo(ByteWriter out) {
+    out.varint(words.length);
+    for (int i = 0; i < words.length; i++) {
+      out.string(words[i]).varint(weights[i]);
+    }
+  }
+
+  static Value read(ByteReader in) {
+    int count = Objects.checkIndex(in.count(), Name.MOST_WORDS + 1);
+    String[] words = new String[count];
+    int[] weights = new int[count];
+    for (int i = 0; i < count; i++) {
+      words[i] = in.string();
+      weights[i] = in.count();
+    }
+    return new Value(words, weights);
+  }
+
+  /** The more telling value first. */
+  @Override
+  public int compareTo(Value other) {
+    if (words.length != other.words.length) {
+      return other.words.length - words.length;
+    }
+    for (int i = 0; i < words.length; i++) {
+      int order = other.words[i].length() - words[i].length();
+      order = order != 0 ? order : words[i].compareTo(other.words[i]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Value value && hash == value.hash && Arrays.equals(words, value.words);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return String.join(" ", words);
+  }
+}

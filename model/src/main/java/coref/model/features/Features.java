@@ -1,0 +1,64 @@
+package coref.model.features;
+
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * All that the model sees of a mention. What a mention does not give is null.
+ *
+ * @param birthDate as yyyy, yyyymm or yyyymmdd
+ * @param gender "m" or "f"
+ * @param fields the other attributes, and the context
+ */
+public record Features(
+    Name name, String birthDate, String identifier, String gender, List<Field> fields) {
+  private static final int MOST_FIELDS = 48;
+  private static final Map<String, String> KEYS = WordList.synonyms("attribute-keys.txt");
+  private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
+  private static final Set<String> BLANKS = Set.of("", "n/a", "none", "null", "unknown", "nan");
+
+  public static Features of(Mention mention) {
+    boolean person = mention.type() == Mention.Type.PERSON;
+    Name name = Name.of(mention);
+    String birthDate = null;
+    String identifier = null;
+    String gender = name.gender();
+    List<Field> fields = new ArrayList<>();
+    for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
+      String key = KEYS.getOrDefault(attribute.getKey(), attribute.getKey());
+      String value = attribute.getValue();
+      if (value.length() < 8 && BLANKS.contains(value.toLowerCase(Locale.ROOT))) {
+        continue;
+      }
+      String date = person && key.equals("birth_date") ? Dates.digits(value) : null;
+      if (date != null) {
+        birthDate = date;
+      } else if (key.equals("identifier")) {
+        identifier = identifier(value);
+      } else if (person && key.equals("gender")) {
+        gender = GENDERS.getOrDefault(Words.joined(value), gender);
+      } else if (fields.size() < MOST_FIELDS) {
+        fields.add(Field.ofAttribute(key, value));
+      }
+    }
+    if (mention.context() != null) {
+      fields.add(Field.ofContext(mention.context(), name));
+    }
+    fields.removeIf(field -> field.tokens().length == 0);
+    return new Features(name, birthDate, identifier, gender, fields);
+  }
+
+  /** Without punctuation and leading zeros; null if nothing else is left. */
+  private static String identifier(String value) {
+    String code = Words.joined(value);
+    int start = 0;
+    while (start < code.length() && code.charAt(start) == '0') {
+      start++;
+    }
+    return start == code.length() ? null : code.substring(start);
+  }
+}

@@ -1,0 +1,115 @@
+package coref.model.features;
+
+import coref.model.Hashes;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A name, read into words.
+ *
+ * @param words at least one; of a person, the family name last as far as the spelling shows
+ * @param qualifier a person's generation or a company's legal form, or null
+ * @param gender what a title tells, or null
+ */
+public record Name(List<String> words, String qualifier, String gender) {
+  /** More words than this are ignored. */
+  public static final int MOST_WORDS = 24;
+
+  private static final Map<String, String> TITLES = WordList.labelled("titles.txt");
+  private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
+  private static final Map<String, String> FILLERS = WordList.labelled("fillers.txt");
+  private static final Map<String, String> GENERATIONS = WordList.synonyms("generations.txt");
+  private static final Map<String, String> FORMS = WordList.synonyms("legal-forms.txt");
+  private static final Map<String, String> ABBREVIATIONS = WordList.synonyms("abbreviations.txt");
+  private static final Map<String, List<List<String>>> FORM_PHRASES =
+      FORMS.keySet().stream()
+          .filter(form -> form.contains("_"))
+          .sorted()
+          .map(form -> List.of(form.split("_")))
+          .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
+
+  public static Name of(Mention mention) {
+    return mention.type() == Mention.Type.PERSON
+        ? ofPerson(mention.name())
+        : ofCompany(mention.name());
+  }
+
+  /** The word that relatives, or the companies of a group, have in common. */
+  public String clan(Mention.Type type) {
+    return words.get(type == Mention.Type.PERSON ? words.size() - 1 : 0);
+  }
+
+  static Name ofPerson(String text) {
+    List<String> all = givenFirst(text);
+    List<String> words = new ArrayList<>();
+    String generation = null;
+    String gender = null;
+    for (int i = 0; i < all.size(); i++) {
+      String word = all.get(i);
+      boolean last = i == all.size() - 1;
+      String title = TITLES.get(word);
+      // Lord and Le are family names too, and Ben is a given name.
+      if (title != null && !(last && words.size() < 2)) {
+        gender = title.equals("none") ? gender : title;
+      } else if (i > 0 && GENERATIONS.containsKey(word)) {
+        generation = GENERATIONS.get(word);
+      } else if (last || words.isEmpty() || !PARTICLES.containsKey(word)) {
+        words.add(word);
+      }
+    }
+    return new Name(orElse(words, text), generation, gender);
+  }
+
+  private static List<String> givenFirst(String text) {
+    if (!text.isEmpty() && text.codePoints().allMatch(Scripts::isSyllable)) {
+      int given = text.offsetByCodePoints(0, 1);
+      return Words.of(Words.joined(text.substring(given)) + " " + text.substring(0, given), 2);
+    }
+    int comma = text.indexOf(',');
+    String ordered = comma < 0 ? text : text.substring(comma + 1) + " " + text.substring(0, comma);
+    return Words.of(ordered, MOST_WORDS);
+  }
+
+  static Name ofCompany(String text) {
+    List<String> all = joinLetters(Words.of(text, MOST_WORDS));
+    List<String> words = new ArrayList<>();
+    String form = null;
+    for (int i = 0; i < all.size(); i++) {
+      String word = all.get(i);
+      for (List<String> phrase : FORM_PHRASES.getOrDefault(word, List.of())) {
+        if (all.subList(i, Math.min(all.size(), i + phrase.size())).equals(phrase)) {
+          word = String.join("_", phrase);
+          i += phrase.size() - 1;
+          break;
+        }
+      }
+      // "AB Foods" begins with a name; "OOO Vostok" and "NV Philips" begin with a form.
+      if (FORMS.containsKey(word) && (i > 0 || word.length() > 2 || word.equals("nv"))) {
+        form = FORMS.get(word);
+      } else if (!FILLERS.containsKey(word)) {
+        words.add(ABBREVIATIONS.getOrDefault(word, word));
+      }
+    }
+    return new Name(orElse(words, text), form, null);
+  }
+
+  /** "N. V." is "NV". */
+  private static List<String> joinLetters(List<String> words) {
+    List<String> joined = new ArrayList<>();
+    boolean inRun = false;
+    for (String word : words) {
+      boolean letter = word.length() == 1 && !Words.hasDigit(word);
+      joined.add(letter && inRun ? joined.remove(joined.size() - 1) + word : word);
+      inRun = letter;
+    }
+    return joined;
+  }
+
+  /** A name with no usable word is still equal to itself. */
+  private static List<String> orElse(List<String> words, String text) {
+    return words.isEmpty() ? List.of(Long.toHexString(Hashes.of(text))) : words;
+  }
+}

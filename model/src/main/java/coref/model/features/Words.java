@@ -1,0 +1,72 @@
+package coref.model.features;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Words of lower-case Latin letters and digits, which is all that the model ever compares. */
+public final class Words {
+  private static final int LONGEST = 40;
+
+  /** For a to z: letters that transliterations and clerks confuse share a sound. 0 is silent. */
+  private static final String SOUNDS = "0bkt0fk00kklmn0bkrst0f0s0s";
+
+  private Words() {}
+
+  /** The first {@code limit} words of a text. An apostrophe does not end a word. */
+  static List<String> of(String text, int limit) {
+    String latin = Scripts.toLatin(text);
+    List<String> words = new ArrayList<>();
+    char[] word = new char[LONGEST];
+    int length = 0;
+    for (int i = 0; i <= latin.length() && words.size() < limit; i++) {
+      char c = i < latin.length() ? latin.charAt(i) : ' ';
+      c = c >= 'A' && c <= 'Z' ? (char) (c - 'A' + 'a') : c;
+      if ((c >= 'a' && c <= 'z') || isDigit(c)) {
+        if (length < LONGEST) {
+          word[length++] = c;
+        }
+      } else if (c != '\'' && length > 0) {
+        words.add(new String(word, 0, length));
+        length = 0;
+      }
+    }
+    return words;
+  }
+
+  /** The letters and digits of a short text, run together. */
+  static String joined(String text) {
+    List<String> words = of(text, 12);
+    return words.size() == 1 ? words.get(0) : String.join("", words);
+  }
+
+  /**
+   * A code for a word's consonants, alike for Muhammad, Mohammed and the Arabic "mhmd". Unlike
+   * Soundex it keeps digits and a long word's end, so it still divides billions of names.
+   */
+  public static long sound(String word) {
+    long code = 0;
+    char last = '0';
+    for (int i = 0; i < word.length(); i++) {
+      char c = word.charAt(i);
+      char sound = isDigit(c) ? (char) (c - '0' + 'A') : SOUNDS.charAt(c - 'a');
+      if (sound != '0' && (sound != last || isDigit(c))) {
+        code = code * 131 + sound;
+      }
+      last = sound;
+    }
+    return code;
+  }
+
+  public static boolean hasDigit(String word) {
+    for (int i = 0; i < word.length(); i++) {
+      if (isDigit(word.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
+  }
+}

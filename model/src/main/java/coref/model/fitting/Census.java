@@ -1,0 +1,124 @@
+package coref.model.fitting;
+
+import coref.model.factors.Marks;
+import coref.model.factors.Rarities;
+import coref.model.features.Features;
+import coref.model.features.Field;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Counts how many entities of the uniform sample have each value. Entities are counted and not
+ * mentions, so that a giant's own address stays as telling as anyone's.
+ */
+final class Census {
+  /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
+  private static final int LISTED = 3;
+
+  private static final int MOST_KEYS = 60;
+  private static final int MOST_LISTED_PER_KEY = 20_000;
+
+  /** The values of one key. */
+  private static final class Column {
+    final String key;
+
+    /** By token: the entities that have it in the high half, the last of them in the low. */
+    final Long2LongOpenHashMap holders = new Long2LongOpenHashMap();
+
+    int entities;
+    int lastEntity;
+
+    Column(String key) {
+      this.key = key;
+    }
+
+    void count(long token, int entity) {
+      entities += entity == lastEntity ? 0 : 1;
+      lastEntity = entity;
+      long before = holders.get(token);
+      if ((int) before != entity) {
+        holders.put(token, (before >> 32) + 1 << 32 | entity);
+      }
+    }
+  }
+
+  private final Map<String, Column> columns = new HashMap<>();
+  private final Rarities rarities = new Rarities();
+  private final Map<String, Double> unlisted = new LinkedHashMap<>();
+
+  Census(List<List<Observation>> entities, boolean person) {
+    for (int e = 0; e < entities.size(); e++) {
+      for (Observation observation : entities.get(e)) {
+        if (observation.uniform()) {
+          count(observation.features(), e + 1, person);
+        }
+      }
+    }
+    columns.values().stream()
+        .sorted(Comparator.<Column>comparingInt(c -> -c.entities).thenComparing(c -> c.key))
+        .limit(MOST_KEYS)
+        .forEach(this::list);
+  }
+
+  Rarities rarities() {
+    return rarities;
+  }
+
+  /** For each key, the commonest first: the rarity of a value that is not listed. */
+  Map<String, Double> unlisted() {
+    return unlisted;
+  }
+
+  private void count(Features features, int entity, boolean person) {
+    for (String word : features.name().words()) {
+      count(Marks.WORD, word, entity);
+    }
+    if (person) {
+      count(Marks.INITIAL, features.name().words().get(0).substring(0, 1), entity);
+    }
+    String date = features.birthDate();
+    for (int length = 4; date != null && length <= date.length(); length += 2) {
+      count(Marks.dateKey(date.substring(0, length)), date.substring(0, length), entity);
+    }
+    if (features.identifier() != null) {
+      count(Marks.IDENTIFIER, features.identifier(), entity);
+    }
+    for (Field field : features.fields()) {
+      Column column = columns.computeIfAbsent(field.key(), Column::new);
+      for (long token : field.tokens()) {
+        column.count(token, entity);
+      }
+    }
+  }
+
+  private void count(String key, String text, int entity) {
+    columns.computeIfAbsent(key, Column::new).count(Field.token(key, text), entity);
+  }
+
+  private void list(Column column) {
+    long[] counts = column.holders.values().longStream().map(h -> h >> 32).sorted().toArray();
+    long least =
+        counts.length <= MOST_LISTED_PER_KEY
+            ? LISTED
+            : Math.max(LISTED, counts[counts.length - MOST_LISTED_PER_KEY] + 1);
+    column.holders.forEach(
+        (token, holders) -> {
+          if (holders >> 32 >= least) {
+            rarities.put(token, StrictMath.log(column.entities / ((holders >> 32) - 1.0)));
+          }
+        });
+    // Good-Turing: how many other entities of the sample have one entity's unlisted value.
+    double others = 1;
+    double held = 2;
+    for (long count : counts) {
+      held += count < least ? count : 0;
+      others += count <= least ? count * (count - 1) : 0;
+    }
+    others = Math.min(others / held, least - 1);
+    unlisted.put(column.key, StrictMath.log((column.entities + Fit.UNSEEN_ENTITIES) / others));
+  }
+}

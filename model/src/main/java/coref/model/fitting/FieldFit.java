@@ -1,0 +1,148 @@
+package coref.model.fitting;
+
+import coref.model.factors.FieldWeights;
+import coref.model.factors.Rarities;
+import coref.model.features.Field;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Learns how steady each field is within an entity, and which fields come together. */
+final class FieldFit {
+  /** An entity counts for at most this many mentions, or one giant would decide everything. */
+  static final double MOST_VOTES = 10;
+
+  /** Imagined trials, at the rate that is assumed without data. */
+  private static final double IMAGINED = 10;
+
+  private static final double STEADY = 0.5;
+  private static final double MOST_MISS = 2;
+
+  private final Census census;
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final double[] trials;
+  private final double[] hits;
+
+  /** By field and other field, over pairs of entities that agree on the other. */
+  private final double[][] pairs;
+
+  private final double[][] agreeing;
+
+  private FieldFit(Census census) {
+    this.census = census;
+    census.unlisted().keySet().forEach(key -> numbers.put(key, numbers.size() + 1));
+    int size = numbers.size() + 1;
+    trials = new double[size];
+    hits = new double[size];
+    pairs = new double[size][size];
+    agreeing = new double[size][size];
+  }
+
+  static Map<String, FieldWeights> estimate(
+      Census census, List<List<Observation>> entities, List<List<Observation>> examples) {
+    FieldFit fit = new FieldFit(census);
+    examples.forEach(fit::countHits);
+    fit.countAgreements(entities);
+    Map<String, FieldWeights> fields = new HashMap<>();
+    fit.numbers.forEach((key, number) -> fields.put(key, fit.weights(key, number)));
+    return fields;
+  }
+
+  private FieldWeights weights(String key, int number) {
+    double steady = (hits[number] + IMAGINED * STEADY) / (trials[number] + IMAGINED);
+    double[] given = new double[numbers.size() + 1];
+    for (int other = 0; other < given.length; other++) {
+      given[other] = -StrictMath.log((agreeing[number][other] + 0.01) / (pairs[number][other] + 2));
+    }
+    return new FieldWeights(
+        number,
+        census.unlisted().get(key),
+        -StrictMath.log(steady),
+        Math.min(MOST_MISS, -StrictMath.log(1 - steady)),
+        given);
+  }
+
+  /** For each mention, how much of each field is found in the rest of the entity. */
+  private void countHits(List<Observation> entity) {
+    if (entity.size() < 2) {
+      return;
+    }
+    Long2IntOpenHashMap holders = new Long2IntOpenHashMap();
+    int[] present = new int[trials.length];
+    for (Observation observation : entity) {
+      for (Field field : observation.features().fields()) {
+        present[number(field)]++;
+        for (long token : field.tokens()) {
+          holders.addTo(token, 1);
+        }
+      }
+    }
+    for (Observation observation : entity) {
+      for (Field field : observation.features().fields()) {
+        int number = number(field);
+        if (number > 0 && present[number] > 1) {
+          double all = 0.001;
+          double found = 0;
+          for (long token : field.tokens()) {
+            all += rarity(field, token);
+            found += holders.get(token) > 1 ? rarity(field, token) : 0;
+          }
+          double vote = Math.min(1, MOST_VOTES / present[number]);
+          trials[number] += vote;
+          hits[number] += vote * found / all;
+        }
+      }
+    }
+  }
+
+  /** Among differently named entities that share a value, which other fields agree as well. */
+  private void countAgreements(List<List<Observation>> entities) {
+    Long2ObjectMap<Observation> lastHolder = new Long2ObjectOpenHashMap<>();
+    for (List<Observation> entity : entities) {
+      Observation one = entity.get(0);
+      for (Field field : one.features().fields()) {
+        if (field.shape() == Field.Shape.TEXT) {
+          continue;
+        }
+        Observation other = lastHolder.put(rarest(field), one);
+        if (other != null
+            && !other.features().name().words().equals(one.features().name().words())) {
+          countAgreements(one, other, number(field));
+        }
+      }
+    }
+  }
+
+  private void countAgreements(Observation one, Observation other, int shared) {
+    for (Field mine : one.features().fields()) {
+      for (Field theirs : other.features().fields()) {
+        if (mine.key().equals(theirs.key())) {
+          pairs[number(mine)][shared]++;
+          agreeing[number(mine)][shared] +=
+              Arrays.binarySearch(theirs.tokens(), rarest(mine)) >= 0 ? 1 : 0;
+        }
+      }
+    }
+  }
+
+  private long rarest(Field field) {
+    long rarest = field.tokens()[0];
+    for (long token : field.tokens()) {
+      rarest = rarity(field, token) > rarity(field, rarest) ? token : rarest;
+    }
+    return rarest;
+  }
+
+  private double rarity(Field field, long token) {
+    Rarities rarities = census.rarities();
+    return rarities.get(token, census.unlisted().getOrDefault(field.key(), 0.0));
+  }
+
+  private int number(Field field) {
+    return numbers.getOrDefault(field.key(), 0);
+  }
+}

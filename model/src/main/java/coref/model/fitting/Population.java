@@ -1,0 +1,35 @@
+package coref.model.fitting;
+
+import java.util.List;
+
+/**
+ * The entities of the whole corpus, as the sample's clans show them.
+ *
+ * @param entities how many
+ * @param meanSize their mentions on average
+ * @param alone the share of mentions that are their entity's only one
+ * @param drawn the share of mentions that are in the uniform sample
+ */
+record Population(double entities, double meanSize, double alone, double drawn) {
+  /** A few imagined mentions, half of them alone, steady the estimates for a tiny corpus. */
+  private static final int IMAGINED = 10;
+
+  static Population of(List<List<Observation>> sample, long corpusSize) {
+    double mentions = IMAGINED;
+    double entities = IMAGINED * 0.75;
+    double alone = IMAGINED * 0.5;
+    double uniform = 0;
+    for (List<Observation> entity : sample) {
+      long size = entity.stream().filter(Observation::withClan).count();
+      mentions += size;
+      entities += (double) size / entity.size();
+      alone += entity.size() == 1 ? size : 0;
+      uniform += entity.stream().filter(Observation::uniform).count();
+    }
+    return new Population(
+        Fit.UNSEEN_ENTITIES + corpusSize * entities / mentions,
+        mentions / entities,
+        alone / mentions,
+        (uniform + 1) / (corpusSize + 1));
+  }
+}
