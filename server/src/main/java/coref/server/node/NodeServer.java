@@ -30,6 +30,7 @@ import coref.store.segment.SegmentFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer implements Deployment {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
+  private static final Duration SUSPICION = Duration.ofSeconds(2);
   private static final byte[] NOTHING = {};
 
   private final NodeConfig node;
@@ -49,7 +51,7 @@ public final class NodeServer implements Deployment {
   private final ClusterView cluster;
   private final ShardServer server;
   private final EventLoop loop = new EventLoop();
-  private final HedgedReads reads = new HedgedReads(loop);
+  private final HedgedReads reads = new HedgedReads(loop, SUSPICION);
   private final Neighbours neighbours;
   private final SharedBacklog backlog;
   private Gateway gateway;

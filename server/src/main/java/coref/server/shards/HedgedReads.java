@@ -17,8 +17,6 @@ import java.util.concurrent.CompletionException;
  * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one.
  */
 public final class HedgedReads {
-  private static final Duration SUSPICION = Duration.ofSeconds(2);
-
   /** When a copy counts as late, and when the read is given up. */
   public record Patience(Duration hedge, Duration deadline) {
     public static final Patience QUERY = new Patience(Duration.ofMillis(40), Duration.ofSeconds(4));
@@ -31,10 +29,13 @@ public final class HedgedReads {
   }
 
   private final EventLoop loop;
+  private final Duration suspicion;
   private final Map<String, Long> lostAt = new HashMap<>();
 
-  public HedgedReads(EventLoop loop) {
+  /** A node that lost is asked last for as long as the suspicion lasts. */
+  public HedgedReads(EventLoop loop, Duration suspicion) {
     this.loop = loop;
+    this.suspicion = suspicion;
   }
 
   /** Asks the nodes in this order, but for those that lost lately. */
@@ -46,7 +47,7 @@ public final class HedgedReads {
 
   private boolean isSuspect(String node, long now) {
     Long lost = lostAt.get(node);
-    return lost != null && now - lost < SUSPICION.toNanos();
+    return lost != null && now - lost < suspicion.toNanos();
   }
 
   /** One read. Used on the event loop only. */

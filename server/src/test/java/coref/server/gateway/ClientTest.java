@@ -1,0 +1,135 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.Rig.TOKENS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.BadInputException;
+import coref.server.client.CorefClient;
+import coref.server.client.Export;
+import coref.server.client.Feed;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client against a gateway in trouble. */
+class ClientTest {
+  @TempDir Path folder;
+  private Rig rig;
+
+  @BeforeEach
+  void start() throws IOException {
+    rig = new Rig(folder.resolve("service"), Limits.DEFAULT.withBacklogPerShard(10));
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  private List<Path> file(String lines) throws IOException {
+    return List.of(Files.writeString(Files.createTempFile(folder, "day", ".ndjson"), lines));
+  }
+
+  @Test
+  void aFeedGoesOnPastADeadGatewayAndThroughOverload() throws Exception {
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:1"), rig.url);
+    Feed feed = new Feed(new CorefClient(urls, TOKENS.of(Role.WRITE), Duration.ofMinutes(1)), 2);
+    rig.epochsHeld = true;
+    feed.send(file(Rig.mentions(0, 50)));
+    FutureTask<JsonNode> rest =
+        new FutureTask<>(
+            () -> {
+              feed.send(file(Rig.mentions(50, 50)));
+              return feed.awaitSettled();
+            });
+    new Thread(rest).start();
+    Rig.await(() -> rig.get("/metrics").response().body().contains("status=\"429\""));
+    rig.epochsHeld = false;
+    assertThat(rest.get(2, MINUTES).path("mentions").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void waitingIsNotFooledByASettledSnapshotWithTheRightCount() throws Exception {
+    long before = rig.resolve(Rig.mention("m", "Ada King"));
+    rig.epochsHeld = true;
+    Feed feed = new Feed(rig.client(), 1);
+    feed.send(file(Rig.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
+    FutureTask<JsonNode> waiting = new FutureTask<>(feed::awaitSettled);
+    new Thread(waiting).start();
+    Rig.await(() -> rig.get("/metrics").response().body().contains("/v1/backlog"));
+    rig.epochsHeld = false;
+    assertThat(waiting.get(2, MINUTES).path("epoch").asLong()).isGreaterThan(before);
+    assertThat(rig.get("/v1/mentions/m").json().at("/mention/name").asText())
+        .isEqualTo("Ada Lovelace");
+    assertThat(rig.stored()).as("no epoch had to be prompted").isEqualTo(2);
+  }
+
+  @Test
+  void waitingEndsThoughTheGatewayHasRestartedAndNothingElseComes() throws Exception {
+    Feed feed = new Feed(rig.client(), 1);
+    feed.send(file(Rig.mentions(0, 5)));
+    Rig.await(() -> rig.waiting() == 0);
+    rig.restartGateway();
+    assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void aBadLineIsNamedByFileAndLine() throws Exception {
+    List<Path> files = file("\n\n" + Rig.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
+    String where = files.get(0) + ":30004: \"type\" is missing";
+    assertThatThrownBy(() -> Feed.check(files))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith(where);
+    List<Path> small = file("\n\n" + Rig.mentions(0, 3) + "\n{\"id\":\"x\"}\n");
+    assertThatThrownBy(() -> new Feed(rig.client(), 1).send(small))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith(small.get(0) + ":7: \"type\" is missing");
+  }
+
+  @Test
+  void anExportIsFetchedAgainIfAStreamBreaksAndLeavesNothingIfItFails() throws Exception {
+    rig.resolve(Rig.mentions(0, 100));
+    Path out = folder.resolve("export");
+    CorefClient impatient = new CorefClient(List.of(rig.url), TOKENS.of(Role.READ), Duration.ZERO);
+    rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
+    assertThatIOException().isThrownBy(() -> new Export(impatient, out).write("latest", 0, 1));
+    assertThat(out).isEmptyDirectory();
+
+    rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
+    new Export(rig.client(), out).write("latest", 0, 1);
+    assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(100);
+    assertThat(Files.readAllLines(out.resolve("assignments-00000.tsv"))).hasSize(100);
+  }
+
+  @Test
+  void anExportReplacesAnEarlierOneAndNothingElse() throws Exception {
+    rig.resolve(Rig.mentions(0, 20));
+    Path out = folder.resolve("export");
+    new Export(rig.client(), out).write("latest", 1, 2);
+    new Export(rig.client(), out).write("latest", 0, 1);
+    assertThat(out.toFile().list())
+        .containsExactlyInAnyOrder(
+            "snapshot.json",
+            "model",
+            "mentions-00000.ndjson",
+            "assignments-00000.tsv",
+            "decisions-00000.ndjson");
+
+    Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
+    assertThatThrownBy(() -> new Export(rig.client(), out).write("latest", 0, 1))
+        .isInstanceOf(BadInputException.class);
+    assertThat(precious).exists();
+  }
+}

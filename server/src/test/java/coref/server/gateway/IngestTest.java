@@ -1,0 +1,161 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.QueriesTest.problem;
+import static coref.server.gateway.Rig.TOKENS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.gateway.Rig.Answer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IngestTest {
+  private static final Limits SMALL = new Limits(10_000, 15_000, 100, 20, Duration.ofMinutes(2));
+
+  @TempDir Path folder;
+
+  @Test
+  void oneBadLineStoresNothingAndEveryBadLineIsNamed() throws Exception {
+    try (Rig rig = new Rig(folder, Limits.DEFAULT)) {
+      String vessel = "{\"id\":\"v\",\"type\":\"vessel\",\"name\":\"Beagle\"}\n";
+      JsonNode refusal =
+          problem(
+                  rig.post(Rig.mentions(0, 5000) + "\n" + vessel + Rig.mentions(5000, 1) + "{"),
+                  400)
+              .json();
+      assertThat(refusal.path("detail").asText()).startsWith("line 5002: \"type\" is \"vessel\"");
+      assertThat(refusal.path("errors").findValuesAsText("line")).containsExactly("5002", "5004");
+      assertThat(rig.stored()).isZero();
+    }
+  }
+
+  @Test
+  void anOversizedBodyIsRefusedWhetherOrNotItSaysItsLength() throws Exception {
+    try (Rig rig = new Rig(folder, SMALL)) {
+      String large = Rig.mentions(0, 20_000);
+      problem(rig.post(large), 413);
+      problem(
+          Rig.send(
+              rig.request("/v1/mentions", TOKENS.of(Role.WRITE))
+                  .POST(
+                      BodyPublishers.ofInputStream(
+                          () -> new ByteArrayInputStream(large.getBytes(UTF_8))))),
+          413);
+      assertThat(rig.stored()).isZero();
+      assertThat(rig.post(Rig.mentions(0, 150)).json().toString())
+          .isEqualTo("{\"acknowledged\":150}");
+    }
+  }
+
+  @Test
+  void aFullBacklogRefusesUntilAnEpochHasTakenItUp() throws Exception {
+    try (Rig rig = new Rig(folder, SMALL)) {
+      rig.epochsHeld = true;
+      for (int i = 0; i < Rig.SHARDS; i++) {
+        assertThat(rig.post(Rig.mentions(100 * i, 100)).status()).isEqualTo(200);
+      }
+      Answer refused = problem(rig.post(Rig.mentions(1000, 1)), 429);
+      assertThat(refused.header("Retry-After")).isEqualTo("1");
+      assertThat(rig.stored()).isEqualTo(300);
+      assertThat(rig.get("/v1/backlog").json().path("waiting").asLong()).isEqualTo(300);
+
+      rig.epochsHeld = false;
+      Rig.await(() -> rig.post(Rig.mentions(1000, 1)).status() == 200);
+    }
+  }
+
+  @Test
+  void longMentionsFillTheBacklogSooner() throws Exception {
+    try (Rig rig = new Rig(folder, Limits.DEFAULT.withBacklogPerShard(100))) {
+      rig.epochsHeld = true;
+      String context = ",\"context\":\"" + "word ".repeat(20_000) + "\"}";
+      assertThat(rig.post(Rig.mentions(0, 1).replace("}", context)).status()).isEqualTo(200);
+      problem(rig.post(Rig.mentions(1, 1).replace("}", context)), 429);
+    }
+  }
+
+  @Test
+  void aLogThatFailsIsNeverAnAcknowledgement() throws Exception {
+    try (Rig rig = new Rig(folder, SMALL)) {
+      rig.logBroken = true;
+      for (int i = 0; i < 10; i++) {
+        problem(rig.post(Rig.mentions(0, 100)), 503);
+      }
+      rig.logBroken = false;
+      assertThat(rig.post(Rig.mentions(0, 100)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void stalledUploadsLoseTheirMemoryToOthers() throws Exception {
+    try (Rig rig = new Rig(folder, SMALL);
+        Socket first = stall(rig, 7400);
+        Socket second = stall(rig, 7400)) {
+      Rig.await(
+          () -> {
+            return rig.post(Rig.mentions(0, 100)).status() == 200
+                && first.getInputStream().available() + second.getInputStream().available() > 0;
+          });
+      Socket loser = first.getInputStream().available() > 0 ? first : second;
+      assertThat(statusLine(loser)).isEqualTo("HTTP/1.1 429");
+    }
+  }
+
+  @Test
+  void aBodyThatNeverEndsIsGivenUp() throws Exception {
+    try (Rig rig = new Rig(folder, new Limits(10_000, 15_000, 100, 20, Duration.ofSeconds(1)));
+        Socket stalled = stall(rig, 100)) {
+      assertThat(statusLine(stalled)).isEqualTo("HTTP/1.1 408");
+      stalled.getInputStream().readAllBytes();
+      assertThat(rig.stored()).isZero();
+    }
+  }
+
+  @Test
+  void connectionsThatNeverFinishAskingMakeRoom() throws Exception {
+    List<Socket> idle = new ArrayList<>();
+    try (Rig rig = new Rig(folder, SMALL)) {
+      for (int i = 0; i < 3 * SMALL.connections(); i++) {
+        idle.add(rig.connect("GET /healthz HTTP/1.1\r\nHost: "));
+      }
+      assertThat(rig.post(Rig.mentions(0, 1)).status()).isEqualTo(200);
+      assertThat(isClosed(idle.get(0))).isTrue();
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+  }
+
+  private static boolean isClosed(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (SocketException reset) {
+      return true;
+    }
+  }
+
+  /** An upload that announces more than the whole lines that it sends. */
+  private static Socket stall(Rig rig, int bytes) throws IOException {
+    return rig.connect(
+        "POST /v1/mentions HTTP/1.1\r\nHost: x\r\nContent-Length: 9000\r\nAuthorization: Bearer "
+            + TOKENS.of(Role.WRITE)
+            + "\r\n\r\n"
+            + Rig.mention("stalled", "Ada King")
+            + "\n".repeat(bytes - 50));
+  }
+
+  private static String statusLine(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+  }
+}

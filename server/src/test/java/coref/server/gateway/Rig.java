@@ -1,0 +1,326 @@
+package coref.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.server.EventLoop;
+import coref.server.client.CorefClient;
+import coref.server.shards.ShardRead;
+import coref.server.shards.ShardServer;
+import coref.store.Batch;
+import coref.store.Blobs;
+import coref.store.Cut;
+import coref.store.EpochPointer;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.IngestLog;
+import coref.store.Manifest;
+import coref.store.Storage;
+import coref.store.answers.Shards;
+import coref.store.epoch.EpochLoop;
+import coref.store.epoch.PoolWorkers;
+import coref.store.epoch.Site;
+import coref.store.local.LocalStorage;
+import coref.store.segment.SegmentFolder;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A real gateway on a real socket and real files, whose parts a test can hold up or break. */
+final class Rig implements Deployment, AutoCloseable {
+  static final Tokens TOKENS = new Tokens("the admin token");
+  static final int SHARDS = 3;
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** A reply, as a test looks at it. */
+  record Answer(HttpResponse<String> response) {
+    int status() {
+      return response.statusCode();
+    }
+
+    String header(String name) {
+      return response.headers().firstValue(name).orElse(null);
+    }
+
+    JsonNode json() throws IOException {
+      return new ObjectMapper().readTree(response.body());
+    }
+  }
+
+  volatile boolean epochsHeld;
+  volatile boolean cutOff;
+  volatile boolean logBroken;
+  final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
+
+  final LocalStorage files;
+  private final SegmentFolder segments;
+  private final ShardServer server;
+  private final PoolWorkers workers;
+  private final EpochLoop epochs;
+  private final Limits limits;
+  private EventLoop loop;
+  Gateway gateway;
+  URI url;
+
+  Rig(Path folder, Limits limits) throws IOException {
+    this(folder, limits, Listener.loopback());
+  }
+
+  Rig(Path folder, Limits limits, Listener listener) throws IOException {
+    this.limits = limits;
+    files = LocalStorage.open(folder, SHARDS);
+    segments = new SegmentFolder(folder.resolve("segments"), files.blobs());
+    server = new ShardServer(segments);
+    Site site = new Site(files, segments);
+    workers = new PoolWorkers(site, 2);
+    epochs = new EpochLoop(site, workers, next -> awaitRelease(), EpochLoop.Settings.DEFAULT);
+    new Thread(this::publish).start();
+    listen(listener);
+  }
+
+  private void listen(Listener listener) throws IOException {
+    loop = new EventLoop();
+    gateway = new Gateway(this, limits);
+    url = gateway.listen(loop, listener, TOKENS);
+  }
+
+  void restartGateway() throws IOException {
+    loop.close();
+    gateway.close();
+    listen(new Listener(url.getHost(), url.getPort(), null, null));
+  }
+
+  private void publish() {
+    try {
+      epochs.run();
+    } catch (DeposedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void awaitRelease() throws InterruptedException {
+    while (epochsHeld) {
+      Thread.sleep(10);
+    }
+  }
+
+  static String mention(String id, String name) {
+    return new ObjectMapper()
+            .createObjectNode()
+            .put("id", id)
+            .put("type", "person")
+            .put("name", name)
+        + "\n";
+  }
+
+  /** Mentions of strangers, with the ids from {@code m<first>} on. */
+  static String mentions(int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> mention("m" + i, "Person " + Integer.toString(i * 7919 + 50_000, 26)))
+        .collect(joining());
+  }
+
+  CorefClient client() {
+    return new CorefClient(List.of(url), TOKENS.of(Role.ADMIN), Duration.ofSeconds(60));
+  }
+
+  Answer get(String path) throws IOException, InterruptedException {
+    return send(request(path, TOKENS.of(Role.READ)));
+  }
+
+  Answer post(String lines) throws IOException, InterruptedException {
+    return send(
+        request("/v1/mentions", TOKENS.of(Role.WRITE)).POST(BodyPublishers.ofString(lines)));
+  }
+
+  HttpRequest.Builder request(String path, String token) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path)).timeout(Duration.ofSeconds(60));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
+  static Answer send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    return new Answer(HTTP.send(request.build(), BodyHandlers.ofString()));
+  }
+
+  /** A connection on which this much has been sent. */
+  Socket connect(String sent) throws IOException {
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setSoTimeout(60_000);
+    socket.getOutputStream().write(sent.getBytes(UTF_8));
+    return socket;
+  }
+
+  /** Sends the lines, and returns the epoch at which they are settled. */
+  long resolve(String lines) throws Exception {
+    client().ingest(lines.getBytes(UTF_8));
+    await(() -> waiting() == 0 && files.pointer().latest().resolution().settled());
+    return files.pointer().latest().epoch();
+  }
+
+  /** How many mentions are in the log and in no snapshot. */
+  long waiting() throws IOException {
+    Cut published = files.pointer().latest().cut();
+    return files.log().cut(published).mentionsSince(published);
+  }
+
+  /** How many mentions were ever written to the log. */
+  long stored() throws IOException {
+    return files.log().cut(Cut.EMPTY).mentionsSince(Cut.EMPTY);
+  }
+
+  static void await(Callable<Boolean> condition) throws Exception {
+    long deadline = System.nanoTime() + SECONDS.toNanos(120);
+    while (!condition.call()) {
+      if (System.nanoTime() > deadline) {
+        throw new AssertionError("the condition did not come true in two minutes");
+      }
+      Thread.sleep(10);
+    }
+  }
+
+  @Override
+  public Storage storage() {
+    return new Storage() {
+      @Override
+      public IngestLog log() {
+        return new BreakableLog();
+      }
+
+      @Override
+      public Blobs blobs() {
+        return files.blobs();
+      }
+
+      @Override
+      public EpochPointer pointer() {
+        return pointerThatCanBeCutOff();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private EpochPointer pointerThatCanBeCutOff() {
+    return (EpochPointer)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {EpochPointer.class},
+            (proxy, method, arguments) -> {
+              if (cutOff) {
+                if (method.getExceptionTypes().length == 0) {
+                  return Optional.empty();
+                }
+                throw new IOException("no quorum");
+              }
+              try {
+                return method.invoke(files.pointer(), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  private final class BreakableLog implements IngestLog, IngestLog.Appender {
+    private Appender real;
+
+    @Override
+    public Appender appender() throws IOException {
+      real = files.log().appender();
+      return this;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(Batch batch) {
+      return logBroken ? failedFuture(new IOException("two bookies")) : real.append(batch);
+    }
+
+    @Override
+    public long backlog(Cut published) {
+      return real.backlog(published);
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+
+    @Override
+    public Cut cut(Cut previous) {
+      throw new AssertionError("a gateway only appends");
+    }
+
+    @Override
+    public void read(long stream, long first, long end, Consumer<Batch> consumer) {
+      throw new AssertionError("a gateway only appends");
+    }
+
+    @Override
+    public void trim(Cut published) {
+      throw new AssertionError("a gateway only appends");
+    }
+  }
+
+  @Override
+  public Shards shards(Manifest snapshot, boolean bulk) {
+    return (epoch, shard, request) ->
+        readsUntilFailure.getAndDecrement() == 0
+            ? failedFuture(new IOException("the shard is away"))
+            : server.answer(ShardRead.of(snapshot, shard, bulk, request));
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  @Override
+  public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
+    return completedFuture(bearable);
+  }
+
+  @Override
+  public void wake() {
+    epochs.wake();
+  }
+
+  @Override
+  public Map<String, Object> describe() {
+    return Map.of("copies", 1);
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    gateway.close();
+    epochs.close();
+    workers.close();
+    server.close();
+    segments.close();
+    files.close();
+  }
+}

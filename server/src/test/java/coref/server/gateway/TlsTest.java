@@ -1,0 +1,63 @@
+package coref.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  private static final String PASSWORD = "changeit";
+
+  @TempDir Path folder;
+
+  @Test
+  void withACertificateOnlyHttpsIsSpoken() throws Exception {
+    KeyStore keys = selfSigned();
+    Path certificate = pem("CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    Path key = pem("PRIVATE KEY", keys.getKey("mykey", PASSWORD.toCharArray()).getEncoded());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(keys);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
+
+    Listener listener = new Listener("127.0.0.1", 0, certificate, key);
+    try (Rig rig = new Rig(folder.resolve("service"), Limits.DEFAULT, listener)) {
+      assertThat(rig.url).hasScheme("https");
+      assertThat(client.send(rig.request("/readyz", null).build(), BodyHandlers.ofString()).body())
+          .contains("ready");
+      URI plain = URI.create("http://127.0.0.1:" + rig.url.getPort() + "/readyz");
+      assertThatIOException().isThrownBy(() -> Rig.send(HttpRequest.newBuilder(plain)));
+    }
+  }
+
+  private KeyStore selfSigned() throws Exception {
+    Path store = folder.resolve("keys.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "RSA", "-dname", "CN=coref"));
+    command.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", PASSWORD));
+    command.addAll(List.of("-keystore", store.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    return KeyStore.getInstance(store.toFile(), PASSWORD.toCharArray());
+  }
+
+  private Path pem(String label, byte[] der) throws Exception {
+    String text = "-----BEGIN %s-----%n%s%n-----END %1$s-----%n";
+    return Files.writeString(
+        folder.resolve(label), text.formatted(label, Base64.getMimeEncoder().encodeToString(der)));
+  }
+}

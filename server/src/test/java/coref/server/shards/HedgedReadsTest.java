@@ -1,0 +1,73 @@
+package coref.server.shards;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.server.EventLoop;
+import coref.server.shards.HedgedReads.Patience;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HedgedReadsTest {
+  private static final Duration SOON = Duration.ofMillis(5);
+  private static final Duration NEVER = Duration.ofHours(1);
+
+  private final EventLoop loop = new EventLoop();
+  private final HedgedReads reads = new HedgedReads(loop, NEVER);
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() {
+    loop.close();
+  }
+
+  private String read(Patience patience, String... nodes) throws Exception {
+    return new String(reads.read(List.of(nodes), patience, this::ask).get(1, MINUTES), UTF_8);
+  }
+
+  private CompletableFuture<byte[]> ask(String node) {
+    asked.add(node);
+    return switch (node) {
+      case "paused" -> new CompletableFuture<>();
+      case "dead" -> failedFuture(new IOException("refused"));
+      default -> completedFuture(node.getBytes(UTF_8));
+    };
+  }
+
+  @Test
+  void aCopyThatAnswersIsTheOnlyOneAsked() throws Exception {
+    assertThat(read(new Patience(NEVER, NEVER), "a", "b")).isEqualTo("a");
+    assertThat(asked).containsExactly("a");
+  }
+
+  @Test
+  void aDeadCopyIsNotWaitedFor() throws Exception {
+    assertThat(read(new Patience(NEVER, NEVER), "dead", "b")).isEqualTo("b");
+  }
+
+  @Test
+  void aPausedCopyIsOvertakenAndThenAskedLast() throws Exception {
+    assertThat(read(new Patience(SOON, NEVER), "paused", "b")).isEqualTo("b");
+    assertThat(read(new Patience(NEVER, NEVER), "paused", "b")).isEqualTo("b");
+    assertThat(asked).containsExactly("paused", "b", "b");
+  }
+
+  @Test
+  void aReadFailsOnceNoCopyCanAnswer() {
+    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER), "dead", "dead"))
+        .hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(() -> read(new Patience(SOON, SOON), "dead", "paused"))
+        .hasCauseInstanceOf(IOException.class);
+    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER)))
+        .hasCauseInstanceOf(IOException.class);
+  }
+}
