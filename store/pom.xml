@@ -29,4 +29,23 @@
       <version>1.5.7-6</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- StorageContract is run on the cluster's storage too, so the jar is needed in every build. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -38,7 +38,9 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
     List<Export.Header> headers = new ArrayList<>();
     List<Path> mentionFiles = new ArrayList<>();
     for (Export export : exports) {
-      headers.add(export.header());
+      Export.Header header = export.header();
+      export.model(header.claim());
+      headers.add(header);
       mentionFiles.addAll(export.mentionFiles());
     }
     Claim claim =

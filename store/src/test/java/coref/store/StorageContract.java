@@ -1,0 +1,198 @@
+package coref.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.rows.Resolution;
+import coref.model.Mention;
+import coref.store.EpochPointer.DeposedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What every {@link Storage} does. The tests do not need it empty, and so may share one cluster. */
+public abstract class StorageContract {
+  @TempDir Path files;
+  private Storage storage;
+
+  /** Opens the same durable state each time, as a distributor that leads. */
+  protected abstract Storage open() throws Exception;
+
+  @BeforeEach
+  final void openStorage() throws Exception {
+    storage = open();
+  }
+
+  @AfterEach
+  final void closeStorage() {
+    storage.close();
+  }
+
+  private void reopen() throws Exception {
+    storage.close();
+    storage = open();
+  }
+
+  public static Batch batch(String... ids) {
+    List<Mention> mentions = new ArrayList<>();
+    for (String id : ids) {
+      mentions.add(new Mention(id, null, Mention.Type.PERSON, "Maria Okafor", Map.of(), null));
+    }
+    return Batch.of(mentions).get(0);
+  }
+
+  public static List<String> idsBetween(IngestLog log, Cut from, Cut to) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (long stream : to.streams().keySet()) {
+      if (to.of(stream).entries() > from.of(stream).entries()) {
+        log.read(stream, from.of(stream).entries(), to.of(stream).entries(), batch -> batch.forEach(mention -> ids.add(mention.id())));
+      }
+    }
+    return ids;
+  }
+
+  private Cut cutNow() throws IOException {
+    return storage.log().cut(storage.pointer().latest().cut());
+  }
+
+  private Manifest following(Cut cut) throws IOException {
+    Manifest base = storage.pointer().latest();
+    return new Manifest(base.epoch() + 1, 7, cut, Resolution.EMPTY, base.segments(), EpochReport.NONE);
+  }
+
+  @Test
+  void aCutHoldsEveryAppendThatCompletedBeforeIt() throws Exception {
+    Cut cut = cutNow();
+    try (IngestLog.Appender appender = storage.log().appender()) {
+      for (int i = 0; i < 20; i++) {
+        appender.append(batch("a" + i, "b" + i)).get();
+        Cut next = storage.log().cut(cut);
+        assertThat(next.mentionsSince(cut)).isEqualTo(2);
+        assertThat(idsBetween(storage.log(), cut, next)).containsExactly("a" + i, "b" + i);
+        cut = next;
+      }
+    }
+    assertThat(storage.log().cut(cut).mentionsSince(cut)).isZero();
+  }
+
+  @Test
+  void overlappingAppendsAreEachReadOnceAfterARestart() throws Exception {
+    Cut before = cutNow();
+    List<String> sent = new ArrayList<>();
+    try (IngestLog.Appender one = storage.log().appender();
+        IngestLog.Appender other = storage.log().appender()) {
+      List<CompletableFuture<Void>> appends = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        sent.add("m" + i);
+        appends.add((i % 2 == 0 ? one : other).append(batch("m" + i)));
+      }
+      appends.forEach(CompletableFuture::join);
+    }
+    reopen();
+    assertThat(idsBetween(storage.log(), before, storage.log().cut(before))).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
+  @Test
+  void theBacklogIsWhatAPublishedCutLacks() throws Exception {
+    try (IngestLog.Appender appender = storage.log().appender()) {
+      Cut before = cutNow();
+      appender.append(batch("a", "b", "c")).get();
+      assertThat(appender.backlog(before)).isEqualTo(3);
+      assertThat(appender.backlog(storage.log().cut(before))).isZero();
+    }
+  }
+
+  @Test
+  void trimmingKeepsWhatIsNotPublishedAndBringsNothingBack() throws Exception {
+    try (IngestLog.Appender appender = storage.log().appender()) {
+      appender.append(batch("old")).get();
+    }
+    reopen();
+    Cut published;
+    try (IngestLog.Appender appender = storage.log().appender()) {
+      appender.append(batch("published")).get();
+      published = cutNow();
+      appender.append(batch("waiting")).get();
+    }
+    storage.pointer().publish(following(published));
+    storage.log().trim(published);
+    reopen();
+    try (IngestLog.Appender appender = storage.log().appender()) {
+      appender.append(batch("new")).get();
+    }
+    storage.log().trim(published);
+    assertThat(idsBetween(storage.log(), published, storage.log().cut(published))).containsExactlyInAnyOrder("waiting", "new");
+  }
+
+  @Test
+  void aBlobOutlivesItsFileAndARestartUntilItIsDeleted() throws Exception {
+    Random random = Seeds.random();
+    for (int size : new int[] {1, 5_000_003}) {
+      byte[] bytes = new byte[size];
+      random.nextBytes(bytes);
+      Path file = Files.write(files.resolve("put"), bytes);
+      long id = storage.blobs().put(file, 41);
+      Files.delete(file);
+      reopen();
+
+      assertThat(storage.blobs().list()).contains(new Blobs.Listed(id, 41));
+      storage.blobs().fetch(id, files.resolve("fetched" + size));
+      assertThat(files.resolve("fetched" + size)).hasBinaryContent(bytes);
+
+      storage.blobs().delete(id);
+      storage.blobs().delete(id);
+      assertThat(storage.blobs().list()).noneMatch(blob -> blob.id() == id);
+      assertThatThrownBy(() -> storage.blobs().fetch(id, files.resolve("gone"))).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void onlyTheNextEpochCanBePublishedAndOnlyOnce() throws Exception {
+    Manifest base = storage.pointer().latest();
+    List<List<Segment>> segments = Collections.nCopies(base.segments().size(), List.of(new Segment(9, 100, -5, 0, Long.MAX_VALUE)));
+    Manifest next = new Manifest(base.epoch() + 1, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+    Manifest rival = following(base.cut());
+    Manifest tooFar = new Manifest(base.epoch() + 2, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+
+    assertThatThrownBy(() -> storage.pointer().publish(tooFar)).isInstanceOf(DeposedException.class);
+    storage.pointer().publish(next);
+    assertThat(storage.pointer().latest()).isEqualTo(next);
+    assertThatThrownBy(() -> storage.pointer().publish(rival)).isInstanceOf(DeposedException.class);
+    reopen();
+    assertThat(storage.pointer().latest()).isEqualTo(next);
+    assertThat(storage.pointer().at(base.epoch())).contains(base);
+    assertThat(storage.pointer().at(next.epoch() + 1)).isEmpty();
+  }
+
+  @Test
+  void retiredEpochsStayRetired() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      storage.pointer().publish(following(cutNow()));
+    }
+    long kept = storage.pointer().latest().epoch() - 1;
+    storage.pointer().retireBefore(kept);
+    storage.pointer().retireBefore(kept - 1);
+    reopen();
+    assertThat(storage.pointer().oldest()).isEqualTo(kept);
+    assertThat(storage.pointer().at(kept - 1)).isEmpty();
+    assertThat(storage.pointer().at(kept)).isPresent();
+  }
+
+  @Test
+  void aRequestForARefitOutlivesARestart() throws Exception {
+    long before = storage.pointer().refitRequests();
+    storage.pointer().requestRefit();
+    reopen();
+    assertThat(storage.pointer().refitRequests()).isEqualTo(before + 1);
+  }
+}

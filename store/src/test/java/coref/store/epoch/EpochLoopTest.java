@@ -1,0 +1,307 @@
+package coref.store.epoch;
+
+import static coref.store.StorageContract.batch;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.rounds.Distributor;
+import coref.inference.rounds.Models;
+import coref.inference.rounds.Source;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution;
+import coref.inference.stage.Table;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import coref.store.Blobs;
+import coref.store.EpochPointer;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.EpochReport;
+import coref.store.IngestLog;
+import coref.store.Manifest;
+import coref.store.Segment;
+import coref.store.Storage;
+import coref.store.compaction.Compactor;
+import coref.store.segment.ShardView;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The loop and the collector, with stages that only store each mention's id. */
+@Timeout(120)
+final class EpochLoopTest {
+  private static final Table IDS = new Table(0, "ids", Table.Kind.TEXT);
+  private static final EpochLoop.Settings SETTINGS = new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2));
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private EpochLoop loop;
+  private FutureTask<Void> running;
+  private final List<Boolean> refits = new CopyOnWriteArrayList<>();
+  private final AtomicInteger idleTurns = new AtomicInteger();
+  private final AtomicInteger unsettledEpochs = new AtomicInteger();
+
+  /** Stands between the loop and the real publish. */
+  private interface Publisher {
+    void publish(Manifest next) throws IOException, DeposedException;
+  }
+
+  private volatile Publisher publisher = next -> pointer().publish(next);
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, 3);
+  }
+
+  @AfterEach
+  void close() {
+    if (loop != null) {
+      loop.close();
+    }
+    local.close();
+  }
+
+  private EpochPointer pointer() {
+    return local.storage.pointer();
+  }
+
+  private Distributor.Outcome storeIds(Workers workers, Models models, Resolution previous, Source source, boolean refit) {
+    refits.add(refit);
+    workers.run((shard, mail, tally) -> source.read(shard.index(), shard.sharding().shards(), mention -> mail.send(0, Lookup.keyOf(mention.id())).string(mention.id())));
+    Tally totals = workers.run((shard, mail, tally) -> mail.receive(0, in -> {
+      String id = in.string();
+      shard.put(IDS, Lookup.keyOf(id), id.getBytes(StandardCharsets.UTF_8));
+      tally.add("read", 1);
+    }));
+    long restless = Math.max(0, unsettledEpochs.getAndDecrement());
+    Resolution next = new Resolution(previous.mentions() + totals.get("read"), 0, 0, 0, null, 0, restless, null);
+    return new Distributor.Outcome(next, totals, List.of());
+  }
+
+  private EpochBuilder builder() {
+    EpochPointer watched = (EpochPointer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {EpochPointer.class}, (proxy, method, arguments) -> {
+      if (method.getName().equals("publish")) {
+        publisher.publish((Manifest) arguments[0]);
+        return null;
+      }
+      idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+      return method.invoke(pointer(), arguments);
+    });
+    record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
+      @Override
+      public void close() {}
+    }
+    Site site = new Site(new Parts(local.storage.log(), local.storage.blobs(), watched), local.site.segments());
+    return new EpochBuilder(site, local.workers, this::storeIds, Compactor.Limits.DEFAULT);
+  }
+
+  private void start(EpochLoop.Loader loader) {
+    loop = new EpochLoop(builder(), loader, SETTINGS);
+    running = new FutureTask<>(() -> {
+      loop.run();
+      return null;
+    });
+    new Thread(running).start();
+  }
+
+  private void append(String... ids) throws IOException {
+    local.storage.log().appender().append(batch(ids)).join();
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(2);
+    }
+  }
+
+  /** Waits until the loop has twice found nothing to do. */
+  private Manifest awaitIdle() throws Exception {
+    while (true) {
+      int attempts = refits.size();
+      int turns = idleTurns.get();
+      await(() -> idleTurns.get() >= turns + 3);
+      if (refits.size() == attempts) {
+        return pointer().latest();
+      }
+    }
+  }
+
+  private List<String> idsIn(Manifest manifest) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (List<Segment> stack : manifest.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        view.scan(IDS, (key, row) -> ids.add(new String(row, StandardCharsets.UTF_8)));
+      }
+    }
+    return ids;
+  }
+
+  private Manifest build(String... ids) throws IOException {
+    append(ids);
+    Manifest base = pointer().latest();
+    return builder().build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  @Test
+  void everyEntryIsReadOnceAndNoEpochComesWhileIdle() throws Exception {
+    List<String> ids = IntStream.range(0, 41).mapToObj(i -> "m" + i).toList();
+    append(ids.subList(0, 30).toArray(String[]::new));
+    local.close();
+    open();
+    for (String id : ids.subList(30, 41)) {
+      append(id);
+    }
+    start(candidate -> {});
+    Manifest latest = awaitIdle();
+    assertThat(latest.epoch()).isEqualTo(1);
+    assertThat(latest.resolution().mentions()).isEqualTo(41);
+    assertThat(idsIn(latest)).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(latest.report().stages()).hasSize(3);
+  }
+
+  @Test
+  void aMentionAcknowledgedJustBeforeAPublishIsInTheFollowingEpoch() throws Exception {
+    append("first");
+    start(candidate -> {
+      if (candidate.epoch() == 1) {
+        append("late");
+      }
+    });
+    assertThat(awaitIdle().epoch()).isEqualTo(2);
+    assertThat(idsIn(pointer().latest())).containsExactlyInAnyOrder("first", "late");
+    assertThat(idsIn(pointer().at(1).orElseThrow())).containsExactly("first");
+  }
+
+  @Test
+  void epochsGoOnUntilTheSearchHasSettled() throws Exception {
+    unsettledEpochs.set(2);
+    append("a");
+    start(candidate -> {});
+    assertThat(awaitIdle().epoch()).isEqualTo(3);
+  }
+
+  @Test
+  void aRequestForARefitIsTakenUpOnceEvenIfItsFirstAttemptFails() throws Exception {
+    pointer().requestRefit();
+    start(candidate -> {
+      if (refits.size() == 1) {
+        throw new IOException("no server has loaded it");
+      }
+    });
+    awaitIdle();
+    append("a");
+    assertThat(awaitIdle().epoch()).isEqualTo(2);
+    assertThat(refits).containsExactly(true, true, false);
+  }
+
+  @Test
+  void nothingIsPublishedUntilItIsLoaded() throws Exception {
+    append("a");
+    start(candidate -> {
+      throw new IOException("no server has loaded it");
+    });
+    await(() -> loop.status().failuresInARow() >= 2);
+    assertThat(loop.status().lastError()).contains("no server");
+    assertThat(pointer().latest().epoch()).isZero();
+  }
+
+  @Test
+  void aPublishWithAnUnknownOutcomeIsSettledWithoutBuildingAgain() throws Exception {
+    AtomicInteger calls = new AtomicInteger();
+    publisher = next -> {
+      if (calls.incrementAndGet() > 1) {
+        pointer().publish(next);
+      }
+      throw new IOException("the connection was lost");
+    };
+    append("a");
+    start(candidate -> {});
+    assertThat(idsIn(awaitIdle())).containsExactly("a");
+    assertThat(refits).hasSize(1);
+    assertThat(running).isNotDone();
+  }
+
+  @Test
+  void aDistributorThatLostToARivalStops() throws Exception {
+    Manifest rival = build("a");
+    publisher = next -> {
+      pointer().publish(rival);
+      publisher = again -> pointer().publish(again);
+      throw new IOException("the connection was lost");
+    };
+    append("b");
+    start(candidate -> {});
+    assertThatThrownBy(running::get).hasCauseInstanceOf(DeposedException.class);
+    assertThat(pointer().latest()).isEqualTo(rival);
+  }
+
+  private Set<Long> storedBlobs() throws IOException {
+    return local.storage.blobs().list().stream().map(Blobs.Listed::id).collect(Collectors.toSet());
+  }
+
+  private static Set<Long> blobsOf(Manifest... manifests) {
+    return List.of(manifests).stream().flatMap(manifest -> manifest.segments().stream()).flatMap(List::stream).map(Segment::blob).collect(Collectors.toSet());
+  }
+
+  private Manifest publish(String... ids) throws Exception {
+    Manifest next = build(ids);
+    pointer().publish(next);
+    return next;
+  }
+
+  @Test
+  void aSnapshotIsKeptForTheRetentionAfterTheNextAndThenCollected() throws Exception {
+    AtomicLong clock = new AtomicLong(-500);
+    Collector collector = new Collector(local.storage, Duration.ofNanos(100), clock::get);
+    for (int i = 0; i < 3; i++) {
+      collector.saw(publish("same"));
+    }
+    Manifest third = pointer().latest();
+    build("abandoned attempt");
+    clock.addAndGet(1000);
+    Manifest fourth = publish("same");
+    collector.saw(fourth);
+    Manifest pending = build("outcome unknown");
+
+    clock.addAndGet(99);
+    collector.collect();
+    assertThat(pointer().oldest()).isEqualTo(3);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(third, fourth, pending));
+
+    clock.addAndGet(1);
+    collector.collect();
+    assertThat(pointer().oldest()).isEqualTo(4);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(fourth, pending)).isNotEqualTo(blobsOf(third, fourth, pending));
+  }
+
+  @Test
+  void aCollectorThatSleptThroughItsRivalsEpochsDeletesNothingOfTheirs() throws Exception {
+    Collector deposed = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    deposed.saw(publish("a", "b", "c", "d", "e", "f"));
+    publish("g");
+    Manifest latest = publish("h");
+    pointer().retireBefore(latest.epoch());
+    deposed.collect();
+    assertThat(storedBlobs()).containsAll(blobsOf(latest));
+  }
+}

@@ -1,0 +1,200 @@
+package coref.store.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.rows.Resolution;
+import coref.inference.stage.Rows;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Table;
+import coref.inference.stage.Tally;
+import coref.store.Cut;
+import coref.store.EpochReport;
+import coref.store.Manifest;
+import coref.store.Seeds;
+import coref.store.Segment;
+import coref.store.compaction.Compactor;
+import coref.store.segment.LayerStack;
+import coref.store.segment.ShardView;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One shard of three through stages, epochs and compaction, with tiny files. */
+final class ShardTest {
+  private static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
+  private static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
+  private static final Table SCRATCH = new Table(5, "scratch", Table.Kind.SCRATCH);
+  private static final List<Table> TABLES = List.of(TEXT, PACKED, SCRATCH);
+  private static final Sharding SHARDING = new Sharding(3);
+  private static final int SHARD = 2;
+
+  @TempDir Path folder;
+  private final Random random = Seeds.random();
+  private final Map<Table, NavigableMap<Long, String>> expected = new HashMap<>();
+  private LocalSite local;
+  private Manifest manifest = Manifest.empty(SHARDING.shards(), 0);
+  private long compactedBytes;
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, SHARDING.shards());
+    TABLES.forEach(table -> expected.put(table, new TreeMap<>()));
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  private void epoch(int stages, Compactor.Limits limits, Consumer<Shard> work) throws IOException {
+    try (EpochWorkers workers = local.workers.begin(manifest)) {
+      for (int stage = 0; stage < stages; stage++) {
+        workers.run((shard, mail, tally) -> {
+          if (shard.index() == SHARD) {
+            work.accept(shard);
+          }
+        });
+      }
+      Tally written = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
+      compactedBytes += written.get(WriteSegments.COMPACTED_BYTES);
+      Manifest next = new Manifest(manifest.epoch() + 1, 0, Cut.EMPTY, Resolution.EMPTY, WriteSegments.stacks(written), EpochReport.NONE);
+      manifest = Manifest.fromBytes(next.toBytes());
+      assertThat(manifest).isEqualTo(next);
+    }
+  }
+
+  private long freshKey() {
+    long first = SHARDING.firstKey(SHARD);
+    return first + random.nextLong(SHARDING.lastKey(SHARD) - first);
+  }
+
+  /** New and old keys, clustered ones, and the shard's two ends. */
+  private long anyKey(Table table) {
+    return switch (random.nextInt(10)) {
+      case 0 -> SHARDING.firstKey(SHARD) + random.nextInt(50);
+      case 1 -> SHARDING.lastKey(SHARD) - random.nextInt(50);
+      case 2, 3, 4, 5 -> freshKey();
+      default -> {
+        Long old = expected.get(table).ceilingKey(freshKey());
+        yield old == null ? freshKey() : old;
+      }
+    };
+  }
+
+  private byte[] row(int size) {
+    byte[] row = new byte[size];
+    random.nextBytes(row);
+    return row;
+  }
+
+  private static String show(byte[] row) {
+    return row == null ? null : HexFormat.of().formatHex(row);
+  }
+
+  private void requireScan(Rows rows, Table table, long first, long last) {
+    List<Map.Entry<Long, String>> found = new ArrayList<>();
+    rows.scan(table, first, last, (key, row) -> found.add(Map.entry(key, show(row))));
+    assertThat(found).isEqualTo(List.copyOf(expected.get(table).subMap(first, true, last, true).entrySet()));
+  }
+
+  private void randomOperation(Shard shard) {
+    Table table = TABLES.get(random.nextInt(TABLES.size()));
+    NavigableMap<Long, String> rows = expected.get(table);
+    long key = anyKey(table);
+    int choice = random.nextInt(10_000);
+    if (choice < 2) {
+      shard.clear(table);
+      rows.clear();
+    } else if (choice < 100) {
+      requireScan(shard, table, key, Math.max(key, anyKey(table)));
+    } else if (choice < 1500) {
+      shard.delete(table, key);
+      rows.remove(key);
+    } else if (choice < 4000) {
+      assertThat(show(shard.get(table, key))).isEqualTo(rows.get(key));
+    } else {
+      byte[] row = row(random.nextInt(60));
+      shard.put(table, key, row);
+      rows.put(key, show(row));
+    }
+  }
+
+  @Test
+  void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
+    Compactor.Limits limits = new Compactor.Limits(3000, 20_000);
+    for (int i = 0; i < 120; i++) {
+      int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
+      epoch(1 + random.nextInt(3), limits, shard -> {
+        for (int done = 0; done < operations; done++) {
+          randomOperation(shard);
+        }
+      });
+      expected.get(SCRATCH).clear();
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        for (Table table : TABLES) {
+          requireScan(view, table, 0, Long.MAX_VALUE);
+          expected.get(table).forEach((key, row) -> assertThat(show(view.get(table, key))).isEqualTo(row));
+        }
+      }
+    }
+    assertThat(compactedBytes).isPositive();
+  }
+
+  @Test
+  void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
+    Compactor.Limits limits = new Compactor.Limits(16_000, 200_000);
+    long[] keys = new long[10_000];
+    epoch(1, limits, shard -> {
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = freshKey();
+        shard.put(PACKED, keys[i], row(100));
+      }
+    });
+    long live = storedBytes();
+    for (int i = 0; i < 200; i++) {
+      epoch(1, limits, shard -> random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
+      assertThat(storedBytes()).isLessThan(2 * live);
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        assertThat(new LayerStack(view.layers()).column(PACKED, freshKey())).hasSizeLessThan(14);
+      }
+    }
+    long written = 3 * live;
+    assertThat(compactedBytes).isLessThan(5 * written);
+  }
+
+  private long storedBytes() {
+    return manifest.segments().get(SHARD).stream().collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max)).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Test
+  void aTaskThatIsRunAgainStartsWithoutItsWritesAndGivesTheSameBytes() {
+    long key = freshKey();
+    Stage stage = (shard, mail, tally) -> {
+      assertThat(shard.get(PACKED, key)).isNull();
+      shard.put(PACKED, key, new byte[] {1});
+    };
+    ShardTask task = new ShardTask(stage, SHARDING, SHARD, List.of());
+    assertThat(task.run(local.site, List.of(), List.of()).writes().bytes()).isNotEmpty().isEqualTo(task.run(local.site, List.of(), List.of()).writes().bytes());
+  }
+
+  @Test
+  void aKeyOfAnotherShardIsRefused() {
+    assertThatThrownBy(() -> epoch(1, Compactor.Limits.DEFAULT, shard -> shard.put(PACKED, 0, row(1)))).hasMessageContaining("not on shard 2");
+  }
+}

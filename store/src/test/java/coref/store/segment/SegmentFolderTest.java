@@ -1,0 +1,188 @@
+package coref.store.segment;
+
+import static coref.store.segment.SegmentTest.PACKED;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.store.Blobs;
+import coref.store.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SegmentFolderTest {
+  private static final int ROWS = 5000;
+
+  /** Holds the one blob of each test. */
+  private static final class OneBlob implements Blobs {
+    final AtomicInteger fetches = new AtomicInteger();
+    byte[] bytes;
+
+    @Override
+    public long put(Path file, long epoch) throws IOException {
+      bytes = Files.readAllBytes(file);
+      return 1;
+    }
+
+    @Override
+    public void fetch(long id, Path file) throws IOException {
+      fetches.incrementAndGet();
+      Files.write(file, bytes);
+    }
+
+    @Override
+    public List<Listed> list() {
+      return List.of(new Listed(1, 1));
+    }
+
+    @Override
+    public void delete(long id) {
+      bytes = null;
+    }
+  }
+
+  @TempDir Path path;
+  private final OneBlob blobs = new OneBlob();
+  private SegmentFolder folder;
+  private List<Segment> stack;
+  private Path file;
+
+  @BeforeEach
+  void write() throws IOException {
+    NavigableMap<Long, byte[]> rows = new TreeMap<>();
+    LongStream.range(0, ROWS).forEach(key -> rows.put(key, new byte[] {(byte) key}));
+    folder = new SegmentFolder(path, blobs);
+    Segment segment = folder.write(1, 0, Long.MAX_VALUE, writer -> writer.write(PACKED, SegmentTest.cursor(rows))).orElseThrow();
+    stack = List.of(segment);
+    file = folder.fileOf(segment);
+  }
+
+  @AfterEach
+  void close() {
+    folder.close();
+  }
+
+  private static void requireEveryRow(ShardView view) {
+    LongStream.range(0, ROWS).parallel().forEach(key -> assertThat(view.get(PACKED, key)).containsExactly((byte) key));
+  }
+
+  private void overwriteTheMiddle() throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      channel.write(ByteBuffer.allocate(100), channel.size() / 3);
+    }
+  }
+
+  private void requireEveryRowAfterFetches(int fetches) throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      requireEveryRow(view);
+    }
+    assertThat(blobs.fetches).hasValue(fetches);
+    assertThat(file).hasBinaryContent(blobs.bytes);
+  }
+
+  @Test
+  void theWriterNeedsNoFetch() throws IOException {
+    requireEveryRowAfterFetches(0);
+  }
+
+  @Test
+  void aMissingFileIsFetched() throws IOException {
+    Files.delete(file);
+    requireEveryRowAfterFetches(1);
+  }
+
+  @Test
+  void aCorruptFileIsFetched() throws IOException {
+    overwriteTheMiddle();
+    requireEveryRowAfterFetches(1);
+  }
+
+  @Test
+  void aFileThatGoesBadWhileOpenIsFetchedOnceUnderItsReaders() throws IOException {
+    folder.open(stack).close();
+    overwriteTheMiddle();
+    requireEveryRowAfterFetches(1);
+  }
+
+  @Test
+  void aFileThatIsCutShortWhileOpenIsFetched() throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      for (int warmUp = 0; warmUp < 50; warmUp++) {
+        requireEveryRow(view);
+      }
+    }
+    Files.write(file, new byte[10]);
+    requireEveryRowAfterFetches(1);
+  }
+
+  @Test
+  void aScanThatMeetsCorruptionGoesOnWhereItWas() throws IOException {
+    List<Long> keys = new ArrayList<>();
+    try (ShardView view = folder.open(stack)) {
+      overwriteTheMiddle();
+      view.scan(PACKED, (key, row) -> keys.add(key));
+    }
+    assertThat(keys).isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+    assertThat(blobs.fetches).hasValue(1);
+  }
+
+  @Test
+  void aCorruptBlobIsAnErrorAndLeavesNothingBehind() throws IOException {
+    Files.delete(file);
+    blobs.bytes[50] ^= 1;
+    assertThatThrownBy(() -> folder.open(stack)).isInstanceOf(IOException.class);
+    assertThat(path).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileStaysWhileAnyProcessHasAViewAndGoesAfterwards() throws IOException {
+    Path abandoned = Files.createFile(folder.temporary());
+    try (SegmentFolder other = new SegmentFolder(path, blobs)) {
+      folder.open(stack).close();
+      try (ShardView view = other.open(stack)) {
+        sweep(folder, other);
+        assertThat(file).exists();
+        assertThat(abandoned).doesNotExist();
+        requireEveryRow(view);
+      }
+      sweep(folder, other);
+      assertThat(path).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aScanUnderWayOutlivesItsViewAndItsFile() throws IOException {
+    ShardView view = folder.open(stack);
+    List<Long> keys = new ArrayList<>();
+    view.scan(PACKED, (key, row) -> {
+      if (key == 0) {
+        view.close();
+        sweep(folder);
+      }
+      return keys.add(key);
+    });
+    assertThat(keys).hasSize(ROWS);
+    assertThatThrownBy(() -> view.get(PACKED, 1)).isInstanceOf(IllegalStateException.class);
+    sweep(folder);
+    assertThat(path).isEmptyDirectory();
+  }
+
+  private static void sweep(SegmentFolder... folders) {
+    for (int i = 0; i < 3 * Sweeper.SWEEPS_UNTIL_DELETED; i++) {
+      List.of(folders).forEach(SegmentFolder::sweep);
+    }
+  }
+}

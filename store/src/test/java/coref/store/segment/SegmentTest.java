@@ -1,0 +1,181 @@
+package coref.store.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.stage.Table;
+import coref.store.Seeds;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+final class SegmentTest {
+  static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
+  static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
+
+  private final Random random = Seeds.random();
+
+  static RowCursor cursor(NavigableMap<Long, byte[]> rows) {
+    Iterator<Map.Entry<Long, byte[]>> entries = rows.entrySet().iterator();
+    return new RowCursor() {
+      private Map.Entry<Long, byte[]> entry;
+
+      @Override
+      public boolean next() {
+        entry = entries.hasNext() ? entries.next() : null;
+        return entry != null;
+      }
+
+      @Override
+      public long key() {
+        return entry.getKey();
+      }
+
+      @Override
+      public byte[] row() {
+        return entry.getValue();
+      }
+    };
+  }
+
+  /** A segment with these rows in both tables. */
+  private static byte[] write(NavigableMap<Long, byte[]> rows) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, true);
+    writer.write(TEXT, cursor(rows));
+    writer.write(PACKED, cursor(rows));
+    writer.finish();
+    return out.toByteArray();
+  }
+
+  private NavigableMap<Long, byte[]> rows(int count, LongSupplier keys) {
+    NavigableMap<Long, byte[]> rows = new TreeMap<>();
+    for (int i = 0; i < count; i++) {
+      byte[] text = ("director of company " + random.nextInt(999)).repeat(random.nextInt(4)).getBytes(UTF_8);
+      rows.put(keys.getAsLong(), random.nextInt(10) == 0 ? Layer.TOMBSTONE : text);
+    }
+    return rows;
+  }
+
+  private long uniform() {
+    return random.nextLong() >>> 1;
+  }
+
+  private static String show(byte[] row) {
+    return row == null ? "absent" : Layer.isTombstone(row) ? "tombstone" : Arrays.toString(row);
+  }
+
+  private static List<String> show(RowCursor cursor) {
+    List<String> rows = new ArrayList<>();
+    while (cursor.next()) {
+      rows.add(cursor.key() + show(cursor.row()));
+    }
+    return rows;
+  }
+
+  @Test
+  void readsAgreeWithATreeMapHoweverTheKeysLie() throws IOException {
+    List<LongSupplier> distributions = List.of(
+        this::uniform,
+        () -> random.nextInt(5000),
+        () -> Long.MAX_VALUE - random.nextInt(5000),
+        () -> uniform() >>> random.nextInt(63),
+        () -> random.nextInt(100) == 0 ? uniform() : (1L << 60) + random.nextInt(1 << 20));
+    for (LongSupplier keys : distributions) {
+      for (int count : new int[] {0, 1, 30, 4000}) {
+        NavigableMap<Long, byte[]> rows = rows(count, keys);
+        SegmentReader reader = SegmentReader.of(write(rows));
+        for (Table table : List.of(TEXT, PACKED)) {
+          for (long key : rows.keySet()) {
+            assertThat(show(reader.get(table.id(), key))).isEqualTo(show(rows.get(key)));
+            assertThat(show(reader.get(table.id(), key ^ 1))).isEqualTo(show(rows.get(key ^ 1)));
+          }
+          assertThat(show(reader.cursor(table.id(), 0, Long.MAX_VALUE))).isEqualTo(show(cursor(rows)));
+          for (int i = 0; i < 10; i++) {
+            long first = keys.getAsLong();
+            long last = Math.max(first, keys.getAsLong());
+            assertThat(show(reader.cursor(table.id(), first, last))).isEqualTo(show(cursor(rows.subMap(first, true, last, true))));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aHugeRowIsReadBackAmongSmallOnes() throws IOException {
+    NavigableMap<Long, byte[]> rows = rows(100, this::uniform);
+    byte[] huge = new byte[20_000_000];
+    random.nextBytes(huge);
+    rows.put(1L << 62, huge);
+    SegmentReader reader = SegmentReader.of(write(rows));
+    rows.forEach((key, row) -> {
+      assertThat(Arrays.equals(reader.get(TEXT.id(), key), row)).isTrue();
+      assertThat(Arrays.equals(reader.get(PACKED.id(), key), row)).isTrue();
+    });
+  }
+
+  @Test
+  void theSameRowsGiveTheSameBytes() throws IOException {
+    NavigableMap<Long, byte[]> rows = rows(5000, this::uniform);
+    assertThat(write(rows)).isEqualTo(write(rows));
+  }
+
+  @Test
+  void keysOutOfOrderAreRefused() {
+    assertThatThrownBy(() -> write(rows(5, this::uniform).descendingMap())).hasMessageContaining("ascending");
+  }
+
+  @Test
+  void damageToAnyByteGivesAnErrorOrTheRightAnswer() throws IOException {
+    NavigableMap<Long, byte[]> rows = rows(90, this::uniform);
+    byte[] intact = write(rows);
+    for (int at = 0; at < intact.length; at++) {
+      byte[] flipped = intact.clone();
+      flipped[at] ^= (byte) (1 << random.nextInt(8));
+      requireNoWrongAnswer(flipped, rows);
+    }
+    for (int at = 0; at < intact.length; at += 8) {
+      byte[] zeroed = intact.clone();
+      Arrays.fill(zeroed, at, Math.min(at + 64, intact.length), (byte) 0);
+      requireNoWrongAnswer(zeroed, rows);
+      requireNoWrongAnswer(Arrays.copyOf(intact, at), rows);
+    }
+  }
+
+  private static void requireNoWrongAnswer(byte[] damaged, NavigableMap<Long, byte[]> rows) {
+    unlessCorrupt(() -> {
+      SegmentReader reader = SegmentReader.of(damaged);
+      for (Table table : List.of(TEXT, PACKED)) {
+        rows.forEach((key, row) -> unlessCorrupt(() -> requireSame(reader.get(table.id(), key), row)));
+        unlessCorrupt(() -> {
+          RowCursor cursor = reader.cursor(table.id(), 0, Long.MAX_VALUE);
+          rows.forEach((key, row) -> requireSame(cursor.next() && cursor.key() == key ? cursor.row() : null, row));
+        });
+      }
+    });
+  }
+
+  private static void requireSame(byte[] found, byte[] expected) {
+    if (!Arrays.equals(found, expected) || Layer.isTombstone(found) != Layer.isTombstone(expected)) {
+      throw new AssertionError("read " + show(found) + " in place of " + show(expected));
+    }
+  }
+
+  private static void unlessCorrupt(Runnable check) {
+    try {
+      check.run();
+    } catch (CorruptSegmentException expected) {
+      // An error is a fair outcome.
+    }
+  }
+}
