@@ -20,7 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What every {@link Storage} does. The tests do not need it empty, and so may share one cluster. */
+/**
+ * What every {@link Storage} does. The tests do not need it empty, and so may share one cluster.
+ */
 public abstract class StorageContract {
   @TempDir Path files;
   private Storage storage;
@@ -55,7 +57,11 @@ public abstract class StorageContract {
     List<String> ids = new ArrayList<>();
     for (long stream : to.streams().keySet()) {
       if (to.of(stream).entries() > from.of(stream).entries()) {
-        log.read(stream, from.of(stream).entries(), to.of(stream).entries(), batch -> batch.forEach(mention -> ids.add(mention.id())));
+        log.read(
+            stream,
+            from.of(stream).entries(),
+            to.of(stream).entries(),
+            batch -> batch.forEach(mention -> ids.add(mention.id())));
       }
     }
     return ids;
@@ -67,7 +73,8 @@ public abstract class StorageContract {
 
   private Manifest following(Cut cut) throws IOException {
     Manifest base = storage.pointer().latest();
-    return new Manifest(base.epoch() + 1, 7, cut, Resolution.EMPTY, base.segments(), EpochReport.NONE);
+    return new Manifest(
+        base.epoch() + 1, 7, cut, Resolution.EMPTY, base.segments(), EpochReport.NONE);
   }
 
   @Test
@@ -99,7 +106,8 @@ public abstract class StorageContract {
       appends.forEach(CompletableFuture::join);
     }
     reopen();
-    assertThat(idsBetween(storage.log(), before, storage.log().cut(before))).containsExactlyInAnyOrderElementsOf(sent);
+    assertThat(idsBetween(storage.log(), before, storage.log().cut(before)))
+        .containsExactlyInAnyOrderElementsOf(sent);
   }
 
   @Test
@@ -131,7 +139,8 @@ public abstract class StorageContract {
       appender.append(batch("new")).get();
     }
     storage.log().trim(published);
-    assertThat(idsBetween(storage.log(), published, storage.log().cut(published))).containsExactlyInAnyOrder("waiting", "new");
+    assertThat(idsBetween(storage.log(), published, storage.log().cut(published)))
+        .containsExactlyInAnyOrder("waiting", "new");
   }
 
   @Test
@@ -152,19 +161,25 @@ public abstract class StorageContract {
       storage.blobs().delete(id);
       storage.blobs().delete(id);
       assertThat(storage.blobs().list()).noneMatch(blob -> blob.id() == id);
-      assertThatThrownBy(() -> storage.blobs().fetch(id, files.resolve("gone"))).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> storage.blobs().fetch(id, files.resolve("gone")))
+          .isInstanceOf(IOException.class);
     }
   }
 
   @Test
   void onlyTheNextEpochCanBePublishedAndOnlyOnce() throws Exception {
     Manifest base = storage.pointer().latest();
-    List<List<Segment>> segments = Collections.nCopies(base.segments().size(), List.of(new Segment(9, 100, -5, 0, Long.MAX_VALUE)));
-    Manifest next = new Manifest(base.epoch() + 1, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+    List<List<Segment>> segments =
+        Collections.nCopies(
+            base.segments().size(), List.of(new Segment(9, 100, -5, 0, Long.MAX_VALUE)));
+    Manifest next =
+        new Manifest(base.epoch() + 1, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
     Manifest rival = following(base.cut());
-    Manifest tooFar = new Manifest(base.epoch() + 2, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+    Manifest tooFar =
+        new Manifest(base.epoch() + 2, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
 
-    assertThatThrownBy(() -> storage.pointer().publish(tooFar)).isInstanceOf(DeposedException.class);
+    assertThatThrownBy(() -> storage.pointer().publish(tooFar))
+        .isInstanceOf(DeposedException.class);
     storage.pointer().publish(next);
     assertThat(storage.pointer().latest()).isEqualTo(next);
     assertThatThrownBy(() -> storage.pointer().publish(rival)).isInstanceOf(DeposedException.class);

@@ -31,14 +31,16 @@ import java.util.stream.Stream;
 public final class Compactor {
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 3;
-  private static final double MOST_GARBAGE = 1 / 3.0;
 
   /**
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
+   * @param ratio a layer is merged once those above it are this many times its size
+   * @param mostGarbage the share of the old segments' bytes that may be of no use
    */
-  public record Limits(long youngBytes, long fileBytes) implements Serializable {
-    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20);
+  public record Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage)
+      implements Serializable {
+    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20, 2.5, 1 / 3.0);
   }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
@@ -99,7 +101,7 @@ public final class Compactor {
     for (int i = 0; i < sizes.length; i++) {
       sizes[i] = Math.max(floor, i < young.size() ? young.get(i).bytes() : writtenBytes);
     }
-    return Merge.tier(sizes) - 1;
+    return Merge.tier(sizes, limits.ratio) - 1;
   }
 
   private List<Segment> writeDelta(List<Layer> inputs, boolean bottom) throws IOException {
@@ -116,20 +118,30 @@ public final class Compactor {
     return delta;
   }
 
-  /** The merges that fit the budget, and at least one if any is due. */
   private List<Merge> plan(List<Segment> segments, List<Layer> layers, long budget) {
     List<Slice> slices = whole.split(SLICES);
-    long stored = bytes(segments);
-    boolean wasteful = Garbage.liveBytes(layers, slices) < stored * (1 - MOST_GARBAGE);
-    List<Merge> chosen = new ArrayList<>();
-    long spent = 0;
-    for (Merge merge : Merge.due(layers, slices, wasteful, limits.fileBytes)) {
-      spent += merge.bytes();
-      if (chosen.isEmpty() || spent <= budget) {
-        chosen.add(merge);
+    List<Merge> merges = new ArrayList<>();
+    if (Garbage.liveBytes(layers, slices) < bytes(segments) * (1 - limits.mostGarbage)) {
+      merges.addAll(affordable(Merge.due(layers, slices, true, limits), budget));
+    }
+    List<Slice> others =
+        slices.stream()
+            .filter(slice -> merges.stream().noneMatch(m -> m.slice().contains(slice)))
+            .toList();
+    merges.addAll(affordable(Merge.due(layers, others, false, limits), budget));
+    return merges;
+  }
+
+  /** The first merges that fit the budget, and at least one. */
+  private static List<Merge> affordable(List<Merge> due, long budget) {
+    int count = 0;
+    for (long spent = 0; count < due.size(); count++) {
+      spent += due.get(count).bytes();
+      if (count > 0 && spent > budget) {
+        break;
       }
     }
-    return chosen;
+    return due.subList(0, count);
   }
 
   private Optional<Segment> write(LayerStack inputs, Slice slice, boolean bottom)

@@ -13,15 +13,12 @@ import java.util.stream.IntStream;
  * @param bottom whether the slice has no older layer
  */
 record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
-  /** A layer is merged once those above it are this many times its size: about four alike. */
-  private static final double RATIO = 2.5;
-
   /** How many of the newest to merge, given their sizes, oldest first. 1 means none. */
-  static int tier(long[] sizes) {
+  static int tier(long[] sizes, double ratio) {
     int count = Math.min(1, sizes.length);
     long newer = 0;
     for (int i = sizes.length - 1; i >= 0; i--) {
-      if (newer > 0 && newer >= RATIO * sizes[i]) {
+      if (newer > 0 && newer >= ratio * sizes[i]) {
         count = sizes.length - i;
       }
       newer += sizes[i];
@@ -31,11 +28,12 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
 
   /**
    * The merges that are due, the most urgent first. Neighbouring slices with the same inputs are
-   * joined, up to {@code fileBytes}.
+   * joined, up to the size of a file.
    *
    * @param full whether to merge all layers of each slice, starting where that is longest ago
    */
-  static List<Merge> due(List<Layer> layers, List<Slice> slices, boolean full, long fileBytes) {
+  static List<Merge> due(
+      List<Layer> layers, List<Slice> slices, boolean full, Compactor.Limits limits) {
     List<Merge> merges = new ArrayList<>();
     for (Slice slice : slices) {
       List<Integer> column =
@@ -45,12 +43,12 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
               .toList();
       long[] sizes =
           column.stream().mapToLong(i -> Math.max(1, slice.bytesOf(layers.get(i)))).toArray();
-      int from = full ? 0 : column.size() - tier(sizes);
+      int from = full ? 0 : column.size() - tier(sizes, limits.ratio());
       if (column.size() - from >= (full ? 1 : 2)) {
         long bytes = IntStream.range(from, sizes.length).mapToLong(i -> sizes[i]).sum();
         Merge merge = new Merge(slice, column.subList(from, column.size()), from == 0, bytes);
         int end = merges.size() - 1;
-        if (end >= 0 && merges.get(end).canJoin(merge, fileBytes)) {
+        if (end >= 0 && merges.get(end).canJoin(merge, limits.fileBytes())) {
           merges.set(end, merges.get(end).join(merge));
         } else {
           merges.add(merge);

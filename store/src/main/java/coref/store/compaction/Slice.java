@@ -22,6 +22,10 @@ record Slice(long first, long last) {
     return slices;
   }
 
+  boolean contains(Slice other) {
+    return first <= other.first && other.last <= last;
+  }
+
   boolean isCoveredBy(Layer layer) {
     return layer.firstKey() <= first && last <= layer.lastKey();
   }

@@ -16,40 +16,46 @@ import coref.store.answers.Directory;
 import coref.store.compaction.Compactor;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
-record EpochBuilder(
-    Site site, EpochWorkers.Factory factory, Resolver resolver, Compactor.Limits limits) {
-
+final class EpochBuilder {
   /** The stages of an epoch, but for the last. */
   interface Resolver {
-    Distributor.Outcome resolve(
-        Workers workers, Models models, Resolution previous, Source source, boolean refit);
+    Distributor.Outcome resolve(Workers workers, Resolution previous, Source source, boolean refit);
   }
 
-  EpochBuilder(Site site, EpochWorkers.Factory factory) {
-    this(site, factory, EpochBuilder::resolve, Compactor.Limits.DEFAULT);
+  private final Site site;
+  private final EpochWorkers.Factory factory;
+  private final StoredModels models = new StoredModels();
+  private final Resolver resolver;
+
+  EpochBuilder(Site site, EpochWorkers.Factory factory, Function<Models, Resolver> resolver) {
+    this.site = site;
+    this.factory = factory;
+    this.resolver = resolver.apply(models);
   }
 
-  private static Distributor.Outcome resolve(
-      Workers workers, Models models, Resolution previous, Source source, boolean refit) {
-    Distributor.Outcome outcome = new Distributor(models).advance(workers, previous, source, refit);
-    Directory.update(workers, outcome.resolution());
-    return outcome;
+  /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
+  static Resolver inference(Models models) {
+    Distributor distributor = new Distributor(models);
+    return (workers, previous, source, refit) -> {
+      Distributor.Outcome outcome = distributor.advance(workers, previous, source, refit);
+      Directory.update(workers, outcome.resolution());
+      return outcome;
+    };
   }
 
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
     long start = System.nanoTime();
     long epoch = base.epoch() + 1;
+    models.saveFor(epoch);
     Source source = LogSource.between(base.cut(), cut);
     boolean refit = refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(base)) {
       Distributor.Outcome outcome =
-          site.host(
-              () ->
-                  resolver.resolve(
-                      workers, new StoredModels(epoch), base.resolution(), source, refit));
-      Tally written = workers.run(new WriteSegments(epoch, limits));
+          site.host(() -> resolver.resolve(workers, base.resolution(), source, refit));
+      Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
       List<List<Segment>> stacks = WriteSegments.stacks(written);
       if (stacks.size() != base.segments().size()) {
         throw new IllegalStateException(

@@ -61,11 +61,12 @@ public final class EpochLoop implements AutoCloseable {
   private volatile Status status = Status.IDLE;
 
   public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
-    this(new EpochBuilder(site, workers), loader, settings);
+    this(
+        site.storage(), new EpochBuilder(site, workers, EpochBuilder::inference), loader, settings);
   }
 
-  EpochLoop(EpochBuilder builder, Loader loader, Settings settings) {
-    this.storage = builder.site().storage();
+  EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {
+    this.storage = storage;
     this.builder = builder;
     this.loader = loader;
     this.settings = settings;
@@ -121,13 +122,14 @@ public final class EpochLoop implements AutoCloseable {
       return false;
     }
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
+    LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests);
     loader.load(next);
+    LOG.info("epoch {}: publishing", next.epoch());
     publish(next);
     LOG.info(
-        "epoch {}: {} mentions taken up in {} ms; {} mentions in {} entities",
+        "epoch {}: published; built in {} ms, with {} mentions in {} entities",
         next.epoch(),
-        status.backlog,
         next.report().millis(),
         next.resolution().mentions(),
         next.resolution().entities());

@@ -22,10 +22,12 @@ public final class StoredModels implements Models {
 
   private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
 
-  private final long epoch;
+  private long epoch;
 
-  /** For the stages and the distributor of one epoch. */
-  StoredModels(long epoch) {
+  StoredModels() {}
+
+  /** Names the epoch that is being built, whose blobs the models saved from now on are. */
+  void saveFor(long epoch) {
     this.epoch = epoch;
   }
 

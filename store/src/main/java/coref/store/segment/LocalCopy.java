@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalCopy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
+  private static final int ATTEMPTS = 3;
 
   private final Segment segment;
   private final Path file;
@@ -47,15 +49,30 @@ final class LocalCopy {
     return reader;
   }
 
-  /** An intact reader in place of one that failed. */
-  SegmentReader repair(SegmentReader corrupt, Throwable failure) {
-    LOG.warn("{} is corrupt: {}", file, failure.getMessage());
-    try {
-      replace(corrupt);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /**
+   * Reads, and if that meets corruption, reads again from a fresh copy. A mapped page that the disk
+   * cannot deliver first fails a check, and the JVM throws an {@link InternalError} a little later,
+   * which may hit the repair.
+   */
+  <T> T read(Function<SegmentReader, T> read) {
+    SegmentReader corrupt = null;
+    for (int attempt = 1; ; attempt++) {
+      SegmentReader tried = corrupt;
+      try {
+        if (corrupt != null) {
+          replace(corrupt);
+        }
+        tried = reader;
+        return read.apply(tried);
+      } catch (CorruptSegmentException | InternalError e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        corrupt = tried;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
-    return reader;
   }
 
   private synchronized void replace(SegmentReader old) throws IOException {
@@ -94,7 +111,7 @@ final class LocalCopy {
       if (length == segment.bytes() && (int) crc.getValue() == segment.checksum()) {
         return SegmentReader.map(path);
       }
-      LOG.warn("{} fails its checksum", path);
+      LOG.warn("{} is corrupt: it fails its checksum", path);
       return null;
     } catch (NoSuchFileException e) {
       return null;

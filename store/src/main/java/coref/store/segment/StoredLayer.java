@@ -2,11 +2,11 @@ package coref.store.segment;
 
 import coref.inference.stage.Table;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The part of a segment that counts, read from the node's copy. A read that meets corruption has
- * the copy fetched again, and is repeated once. An {@link InternalError} is how the JVM reports a
- * mapped page that the disk cannot deliver.
+ * the copy fetched again, and is repeated.
  */
 record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer {
   @Override
@@ -21,36 +21,33 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
 
   @Override
   public long bytes(int table, long first, long last) {
-    return copy.reader().bytes(table, first, last);
+    return copy.read(reader -> reader.bytes(table, first, last));
   }
 
   @Override
   public byte[] get(int table, long key) {
-    SegmentReader reader = copy.reader();
-    try {
-      return reader.get(table, key);
-    } catch (CorruptSegmentException | InternalError e) {
-      return copy.repair(reader, e).get(table, key);
-    }
+    return copy.read(reader -> reader.get(table, key));
   }
 
   @Override
   public RowCursor cursor(int table, long first, long last) {
     return new RowCursor() {
-      private SegmentReader reader = copy.reader();
-      private RowCursor rows = reader.cursor(table, first, last);
+      private final Function<SegmentReader, Boolean> step = this::step;
+      private SegmentReader source;
+      private RowCursor rows;
       private long key = first - 1;
 
       @Override
       public boolean next() {
-        boolean more;
-        try {
-          more = rows.next();
-        } catch (CorruptSegmentException | InternalError e) {
-          reader = copy.repair(reader, e);
+        return key < last && copy.read(step);
+      }
+
+      private boolean step(SegmentReader reader) {
+        if (reader != source) {
           rows = reader.cursor(table, key + 1, last);
-          more = rows.next();
+          source = reader;
         }
+        boolean more = rows.next();
         key = more ? rows.key() : key;
         return more;
       }

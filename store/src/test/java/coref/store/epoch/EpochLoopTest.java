@@ -1,12 +1,10 @@
 package coref.store.epoch;
 
 import static coref.store.StorageContract.batch;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.rounds.Distributor;
-import coref.inference.rounds.Models;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
@@ -16,15 +14,12 @@ import coref.inference.stage.Workers;
 import coref.store.Blobs;
 import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
-import coref.store.EpochReport;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.Storage;
-import coref.store.compaction.Compactor;
 import coref.store.segment.ShardView;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -32,11 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -51,7 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class EpochLoopTest {
   private static final Table IDS = new Table(0, "ids", Table.Kind.TEXT);
-  private static final EpochLoop.Settings SETTINGS = new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2));
+  private static final EpochLoop.Settings SETTINGS =
+      new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2));
 
   @TempDir Path folder;
   private LocalSite local;
@@ -85,42 +79,65 @@ final class EpochLoopTest {
     return local.storage.pointer();
   }
 
-  private Distributor.Outcome storeIds(Workers workers, Models models, Resolution previous, Source source, boolean refit) {
+  private Distributor.Outcome storeIds(
+      Workers workers, Resolution previous, Source source, boolean refit) {
     refits.add(refit);
-    workers.run((shard, mail, tally) -> source.read(shard.index(), shard.sharding().shards(), mention -> mail.send(0, Lookup.keyOf(mention.id())).string(mention.id())));
-    Tally totals = workers.run((shard, mail, tally) -> mail.receive(0, in -> {
-      String id = in.string();
-      shard.put(IDS, Lookup.keyOf(id), id.getBytes(StandardCharsets.UTF_8));
-      tally.add("read", 1);
-    }));
+    workers.run(
+        (shard, mail, tally) ->
+            source.read(
+                shard.index(),
+                shard.sharding().shards(),
+                mention -> mail.send(0, Lookup.keyOf(mention.id())).string(mention.id())));
+    Tally totals =
+        workers.run(
+            (shard, mail, tally) ->
+                mail.receive(
+                    0,
+                    in -> {
+                      String id = in.string();
+                      shard.put(IDS, Lookup.keyOf(id), id.getBytes(StandardCharsets.UTF_8));
+                      tally.add("read", 1);
+                    }));
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
-    Resolution next = new Resolution(previous.mentions() + totals.get("read"), 0, 0, 0, null, 0, restless, null);
+    Resolution next =
+        new Resolution(
+            0, previous.mentions() + totals.get("read"), 0, 0, 0, null, 0, restless, null, 0);
     return new Distributor.Outcome(next, totals, List.of());
   }
 
   private EpochBuilder builder() {
-    EpochPointer watched = (EpochPointer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {EpochPointer.class}, (proxy, method, arguments) -> {
-      if (method.getName().equals("publish")) {
-        publisher.publish((Manifest) arguments[0]);
-        return null;
-      }
-      idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
-      return method.invoke(pointer(), arguments);
-    });
+    return new EpochBuilder(local.site, local.workers, models -> this::storeIds);
+  }
+
+  private Storage watchedStorage() {
+    EpochPointer watched =
+        (EpochPointer)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EpochPointer.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("publish")) {
+                    publisher.publish((Manifest) arguments[0]);
+                    return null;
+                  }
+                  idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+                  return method.invoke(pointer(), arguments);
+                });
     record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
       @Override
       public void close() {}
     }
-    Site site = new Site(new Parts(local.storage.log(), local.storage.blobs(), watched), local.site.segments());
-    return new EpochBuilder(site, local.workers, this::storeIds, Compactor.Limits.DEFAULT);
+    return new Parts(local.storage.log(), local.storage.blobs(), watched);
   }
 
   private void start(EpochLoop.Loader loader) {
-    loop = new EpochLoop(builder(), loader, SETTINGS);
-    running = new FutureTask<>(() -> {
-      loop.run();
-      return null;
-    });
+    loop = new EpochLoop(watchedStorage(), builder(), loader, SETTINGS);
+    running =
+        new FutureTask<>(
+            () -> {
+              loop.run();
+              return null;
+            });
     new Thread(running).start();
   }
 
@@ -182,11 +199,12 @@ final class EpochLoopTest {
   @Test
   void aMentionAcknowledgedJustBeforeAPublishIsInTheFollowingEpoch() throws Exception {
     append("first");
-    start(candidate -> {
-      if (candidate.epoch() == 1) {
-        append("late");
-      }
-    });
+    start(
+        candidate -> {
+          if (candidate.epoch() == 1) {
+            append("late");
+          }
+        });
     assertThat(awaitIdle().epoch()).isEqualTo(2);
     assertThat(idsIn(pointer().latest())).containsExactlyInAnyOrder("first", "late");
     assertThat(idsIn(pointer().at(1).orElseThrow())).containsExactly("first");
@@ -203,11 +221,12 @@ final class EpochLoopTest {
   @Test
   void aRequestForARefitIsTakenUpOnceEvenIfItsFirstAttemptFails() throws Exception {
     pointer().requestRefit();
-    start(candidate -> {
-      if (refits.size() == 1) {
-        throw new IOException("no server has loaded it");
-      }
-    });
+    start(
+        candidate -> {
+          if (refits.size() == 1) {
+            throw new IOException("no server has loaded it");
+          }
+        });
     awaitIdle();
     append("a");
     assertThat(awaitIdle().epoch()).isEqualTo(2);
@@ -217,9 +236,10 @@ final class EpochLoopTest {
   @Test
   void nothingIsPublishedUntilItIsLoaded() throws Exception {
     append("a");
-    start(candidate -> {
-      throw new IOException("no server has loaded it");
-    });
+    start(
+        candidate -> {
+          throw new IOException("no server has loaded it");
+        });
     await(() -> loop.status().failuresInARow() >= 2);
     assertThat(loop.status().lastError()).contains("no server");
     assertThat(pointer().latest().epoch()).isZero();
@@ -228,12 +248,13 @@ final class EpochLoopTest {
   @Test
   void aPublishWithAnUnknownOutcomeIsSettledWithoutBuildingAgain() throws Exception {
     AtomicInteger calls = new AtomicInteger();
-    publisher = next -> {
-      if (calls.incrementAndGet() > 1) {
-        pointer().publish(next);
-      }
-      throw new IOException("the connection was lost");
-    };
+    publisher =
+        next -> {
+          if (calls.incrementAndGet() > 1) {
+            pointer().publish(next);
+          }
+          throw new IOException("the connection was lost");
+        };
     append("a");
     start(candidate -> {});
     assertThat(idsIn(awaitIdle())).containsExactly("a");
@@ -244,11 +265,12 @@ final class EpochLoopTest {
   @Test
   void aDistributorThatLostToARivalStops() throws Exception {
     Manifest rival = build("a");
-    publisher = next -> {
-      pointer().publish(rival);
-      publisher = again -> pointer().publish(again);
-      throw new IOException("the connection was lost");
-    };
+    publisher =
+        next -> {
+          pointer().publish(rival);
+          publisher = again -> pointer().publish(again);
+          throw new IOException("the connection was lost");
+        };
     append("b");
     start(candidate -> {});
     assertThatThrownBy(running::get).hasCauseInstanceOf(DeposedException.class);
@@ -260,7 +282,11 @@ final class EpochLoopTest {
   }
 
   private static Set<Long> blobsOf(Manifest... manifests) {
-    return List.of(manifests).stream().flatMap(manifest -> manifest.segments().stream()).flatMap(List::stream).map(Segment::blob).collect(Collectors.toSet());
+    return List.of(manifests).stream()
+        .flatMap(manifest -> manifest.segments().stream())
+        .flatMap(List::stream)
+        .map(Segment::blob)
+        .collect(Collectors.toSet());
   }
 
   private Manifest publish(String... ids) throws Exception {
@@ -291,7 +317,9 @@ final class EpochLoopTest {
     clock.addAndGet(1);
     collector.collect();
     assertThat(pointer().oldest()).isEqualTo(4);
-    assertThat(storedBlobs()).isEqualTo(blobsOf(fourth, pending)).isNotEqualTo(blobsOf(third, fourth, pending));
+    assertThat(storedBlobs())
+        .isEqualTo(blobsOf(fourth, pending))
+        .isNotEqualTo(blobsOf(third, fourth, pending));
   }
 
   @Test

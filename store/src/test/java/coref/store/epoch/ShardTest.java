@@ -65,18 +65,31 @@ final class ShardTest {
   private void epoch(int stages, Compactor.Limits limits, Consumer<Shard> work) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest)) {
       for (int stage = 0; stage < stages; stage++) {
-        workers.run((shard, mail, tally) -> {
-          if (shard.index() == SHARD) {
-            work.accept(shard);
-          }
-        });
+        workers.run(
+            (shard, mail, tally) -> {
+              if (shard.index() == SHARD) {
+                work.accept(shard);
+              }
+            });
       }
       Tally written = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
       compactedBytes += written.get(WriteSegments.COMPACTED_BYTES);
-      Manifest next = new Manifest(manifest.epoch() + 1, 0, Cut.EMPTY, Resolution.EMPTY, WriteSegments.stacks(written), EpochReport.NONE);
+      Manifest next =
+          new Manifest(
+              manifest.epoch() + 1,
+              0,
+              Cut.EMPTY,
+              Resolution.EMPTY,
+              WriteSegments.stacks(written),
+              EpochReport.NONE);
       manifest = Manifest.fromBytes(next.toBytes());
       assertThat(manifest).isEqualTo(next);
     }
+  }
+
+  private static Compactor.Limits limits(long youngBytes, long fileBytes) {
+    Compactor.Limits usual = Compactor.Limits.DEFAULT;
+    return new Compactor.Limits(youngBytes, fileBytes, usual.ratio(), usual.mostGarbage());
   }
 
   private long freshKey() {
@@ -110,7 +123,8 @@ final class ShardTest {
   private void requireScan(Rows rows, Table table, long first, long last) {
     List<Map.Entry<Long, String>> found = new ArrayList<>();
     rows.scan(table, first, last, (key, row) -> found.add(Map.entry(key, show(row))));
-    assertThat(found).isEqualTo(List.copyOf(expected.get(table).subMap(first, true, last, true).entrySet()));
+    assertThat(found)
+        .isEqualTo(List.copyOf(expected.get(table).subMap(first, true, last, true).entrySet()));
   }
 
   private void randomOperation(Shard shard) {
@@ -137,19 +151,24 @@ final class ShardTest {
 
   @Test
   void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
-    Compactor.Limits limits = new Compactor.Limits(3000, 20_000);
+    Compactor.Limits limits = limits(3000, 20_000);
     for (int i = 0; i < 120; i++) {
       int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
-      epoch(1 + random.nextInt(3), limits, shard -> {
-        for (int done = 0; done < operations; done++) {
-          randomOperation(shard);
-        }
-      });
+      epoch(
+          1 + random.nextInt(3),
+          limits,
+          shard -> {
+            for (int done = 0; done < operations; done++) {
+              randomOperation(shard);
+            }
+          });
       expected.get(SCRATCH).clear();
       try (ShardView view = local.site.segments().open(manifest, SHARD)) {
         for (Table table : TABLES) {
           requireScan(view, table, 0, Long.MAX_VALUE);
-          expected.get(table).forEach((key, row) -> assertThat(show(view.get(table, key))).isEqualTo(row));
+          expected
+              .get(table)
+              .forEach((key, row) -> assertThat(show(view.get(table, key))).isEqualTo(row));
         }
       }
     }
@@ -158,17 +177,24 @@ final class ShardTest {
 
   @Test
   void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
-    Compactor.Limits limits = new Compactor.Limits(16_000, 200_000);
+    Compactor.Limits limits = limits(16_000, 200_000);
     long[] keys = new long[10_000];
-    epoch(1, limits, shard -> {
-      for (int i = 0; i < keys.length; i++) {
-        keys[i] = freshKey();
-        shard.put(PACKED, keys[i], row(100));
-      }
-    });
+    epoch(
+        1,
+        limits,
+        shard -> {
+          for (int i = 0; i < keys.length; i++) {
+            keys[i] = freshKey();
+            shard.put(PACKED, keys[i], row(100));
+          }
+        });
     long live = storedBytes();
     for (int i = 0; i < 200; i++) {
-      epoch(1, limits, shard -> random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
+      epoch(
+          1,
+          limits,
+          shard ->
+              random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
       assertThat(storedBytes()).isLessThan(2 * live);
       try (ShardView view = local.site.segments().open(manifest, SHARD)) {
         assertThat(new LayerStack(view.layers()).column(PACKED, freshKey())).hasSizeLessThan(14);
@@ -179,22 +205,32 @@ final class ShardTest {
   }
 
   private long storedBytes() {
-    return manifest.segments().get(SHARD).stream().collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max)).values().stream().mapToLong(Long::longValue).sum();
+    return manifest.segments().get(SHARD).stream()
+        .collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max))
+        .values()
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   @Test
   void aTaskThatIsRunAgainStartsWithoutItsWritesAndGivesTheSameBytes() {
     long key = freshKey();
-    Stage stage = (shard, mail, tally) -> {
-      assertThat(shard.get(PACKED, key)).isNull();
-      shard.put(PACKED, key, new byte[] {1});
-    };
+    Stage stage =
+        (shard, mail, tally) -> {
+          assertThat(shard.get(PACKED, key)).isNull();
+          shard.put(PACKED, key, new byte[] {1});
+        };
     ShardTask task = new ShardTask(stage, SHARDING, SHARD, List.of());
-    assertThat(task.run(local.site, List.of(), List.of()).writes().bytes()).isNotEmpty().isEqualTo(task.run(local.site, List.of(), List.of()).writes().bytes());
+    assertThat(task.run(local.site, List.of(), List.of()).writes().bytes())
+        .isNotEmpty()
+        .isEqualTo(task.run(local.site, List.of(), List.of()).writes().bytes());
   }
 
   @Test
   void aKeyOfAnotherShardIsRefused() {
-    assertThatThrownBy(() -> epoch(1, Compactor.Limits.DEFAULT, shard -> shard.put(PACKED, 0, row(1)))).hasMessageContaining("not on shard 2");
+    assertThatThrownBy(
+            () -> epoch(1, Compactor.Limits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
+        .hasMessageContaining("not on shard 2");
   }
 }

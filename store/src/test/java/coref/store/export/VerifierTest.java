@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.rounds.Fitting;
 import coref.inference.rows.Lookup;
 import coref.inference.stage.Sharding;
 import coref.model.Mention;
@@ -28,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Mentions m0 to m2 are entity e0, m3 to m5 are e1, and so on. The last is a company, alone. */
 final class VerifierTest {
   private static final int MENTIONS = 301;
-  private static final List<Mention> CORPUS = IntStream.range(0, MENTIONS).mapToObj(VerifierTest::mention).toList();
+  private static final List<Mention> CORPUS =
+      IntStream.range(0, MENTIONS).mapToObj(VerifierTest::mention).toList();
   private static Model model;
   private static Claim claim;
 
@@ -39,16 +41,21 @@ final class VerifierTest {
   private static Mention mention(int i) {
     Mention.Type type = i == MENTIONS - 1 ? Mention.Type.COMPANY : Mention.Type.PERSON;
     String name = "Maria Oka" + (char) ('a' + i / 3 % 26) + (char) ('a' + i / 78) + "for";
-    return new Mention("m" + i, null, type, name, Map.of("identifier", "P-" + 7919 * (i / 3)), null);
+    return new Mention(
+        "m" + i, null, type, name, Map.of("identifier", "P-" + 7919 * (i / 3)), null);
   }
 
   @BeforeAll
   static void fit() {
-    model = FIT;
+    Sample sample = new Sample(1);
+    CORPUS.forEach(sample::offer);
+    model = Fitting.fit(sample);
     long score = 0;
     for (int first = 0; first < MENTIONS; first += 3) {
       Summary entity = model.empty();
-      CORPUS.subList(first, Math.min(first + 3, MENTIONS)).forEach(m -> entity.add(model.summarize(m)));
+      CORPUS
+          .subList(first, Math.min(first + 3, MENTIONS))
+          .forEach(m -> entity.add(model.summarize(m)));
       score += entity.score();
     }
     claim = new Claim(7, MENTIONS, 101, score, model.version());
@@ -85,7 +92,8 @@ final class VerifierTest {
     Files.writeString(file, edit.apply(before));
   }
 
-  private void requireCaught(String file, UnaryOperator<String> edit, String message) throws IOException {
+  private void requireCaught(String file, UnaryOperator<String> edit, String message)
+      throws IOException {
     byte[] intact = Files.readAllBytes(export.resolve(file));
     edit(export.resolve(file), edit);
     requireInvalid(List.of(export), message);
@@ -93,7 +101,9 @@ final class VerifierTest {
   }
 
   private void requireInvalid(List<Path> folders, String message) {
-    assertThatThrownBy(() -> verifier.verify(folders)).isInstanceOf(InvalidExportException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> verifier.verify(folders))
+        .isInstanceOf(InvalidExportException.class)
+        .hasMessageContaining(message);
     assertThat(verifier.temporary()).isEmptyDirectory();
   }
 
@@ -117,8 +127,12 @@ final class VerifierTest {
     requireCaught(file, text -> text + "m4\te1\n", "\"m4\" is assigned more than once");
     requireCaught(file, text -> text + "ghost\te1\n", "\"ghost\" is assigned, but is not among");
     requireCaught(file, text -> text.replace("m4\te1\n", "m4\te2\n"), "\"score\"");
-    requireCaught(file, text -> text.replace("m4\te1\n", "m4\tnew\n"), "\"entities\": 101, but the files give 102");
-    requireCaught(file, text -> text.replace("m300\te100\n", "m300\te1\n"), "e1 mixes persons and companies");
+    requireCaught(
+        file,
+        text -> text.replace("m4\te1\n", "m4\tnew\n"),
+        "\"entities\": 101, but the files give 102");
+    requireCaught(
+        file, text -> text.replace("m300\te100\n", "m300\te1\n"), "e1 mixes persons and companies");
     requireCaught(file, text -> text.replace("m300\te100\n", "m300\trenamed\n"), "digest");
     requireCaught(file, text -> text + "no tab\n", file + ":302");
   }
@@ -126,8 +140,14 @@ final class VerifierTest {
   @Test
   void tamperedMentionsAreCaught() throws IOException {
     String file = "mentions-0.ndjson";
-    requireCaught(file, text -> text.substring(text.indexOf('\n') + 1), "\"m0\" is assigned, but is not among");
-    requireCaught(file, text -> text + text.substring(0, text.indexOf('\n')), "\"m0\" appears more than once");
+    requireCaught(
+        file,
+        text -> text.substring(text.indexOf('\n') + 1),
+        "\"m0\" is assigned, but is not among");
+    requireCaught(
+        file,
+        text -> text + text.substring(0, text.indexOf('\n')),
+        "\"m0\" appears more than once");
     requireCaught(file, text -> text.replaceFirst("Maria Okaaafor", "Li Wei"), "\"score\"");
     requireCaught(file, text -> text.replace("P-791900", "P-1"), "digest");
     requireCaught(file, text -> text.substring(0, text.length() - 9), file + ":301");
@@ -136,9 +156,16 @@ final class VerifierTest {
   @Test
   void falseClaimsAreCaught() throws IOException {
     String file = "snapshot.json";
-    requireCaught(file, text -> text.replace(": " + claim.score() + ",", ": " + (claim.score() + 1) + ","), "\"score\"");
-    requireCaught(file, text -> text.replace(": 301,", ": 300,"), "\"mentions\": 300, but the files give 301");
-    requireCaught(file, text -> text.replace(model.version(), "other"), "the snapshot's model is other");
+    requireCaught(
+        file,
+        text -> text.replace(": " + claim.score() + ",", ": " + (claim.score() + 1) + ","),
+        "\"score\"");
+    requireCaught(
+        file,
+        text -> text.replace(": 301,", ": 300,"),
+        "\"mentions\": 300, but the files give 301");
+    requireCaught(
+        file, text -> text.replace(model.version(), "other"), "the snapshot's model is other");
     requireCaught(file, text -> text.replace("\"score\"", "\"s\""), "\"score\" is missing");
   }
 
@@ -173,15 +200,19 @@ final class VerifierTest {
     Path exchange = folder.resolve("exchange");
     List<Path> slices = List.of(export(0, 3), export(1, 3), export(2, 3));
     for (Path slice : slices) {
-      assertThatThrownBy(() -> scoreShares(exchange)).hasMessageMatching(".*(no such folder|each of 3 slices once).*");
+      assertThatThrownBy(() -> scoreShares(exchange))
+          .hasMessageMatching(".*(no such folder|each of 3 slices once).*");
       verifier.split(slice, exchange);
     }
     List<Path> totals = scoreShares(exchange);
     assertThat(Verifier.add(totals)).isEqualTo(claim);
-    assertThatThrownBy(() -> Verifier.add(totals.subList(0, 2))).hasMessageContaining("each of 3 shares once");
+    assertThatThrownBy(() -> Verifier.add(totals.subList(0, 2)))
+        .hasMessageContaining("each of 3 shares once");
 
     // A forger who seals the slice again gets past the digest, but not past the score.
-    edit(slices.get(1).resolve("assignments-0.tsv"), text -> text.replaceFirst("\te[0-9]{2}\n", "\te0\n"));
+    edit(
+        slices.get(1).resolve("assignments-0.tsv"),
+        text -> text.replaceFirst("\te[0-9]{2}\n", "\te0\n"));
     new Export(slices.get(1)).seal(Export.JSON.writeValueAsBytes(claim), 1, 3);
     verifier.split(slices.get(1), exchange);
     assertThatThrownBy(() -> Verifier.add(scoreShares(exchange))).hasMessageContaining("\"score\"");
@@ -191,6 +222,7 @@ final class VerifierTest {
   void aMentionInTheWrongSliceIsCaught() throws IOException {
     Path slice = export(0, 3);
     new Export(slice).seal(Export.JSON.writeValueAsBytes(claim), 1, 3);
-    assertThatThrownBy(() -> verifier.split(slice, folder.resolve("exchange"))).hasMessageContaining("does not belong to slice 1");
+    assertThatThrownBy(() -> verifier.split(slice, folder.resolve("exchange")))
+        .hasMessageContaining("does not belong to slice 1");
   }
 }

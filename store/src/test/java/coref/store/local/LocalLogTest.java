@@ -15,7 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The log begins with one synced entry, and a group of two whose fsync a crash may have cut off. */
+/**
+ * The log begins with one synced entry, and a group of two whose fsync a crash may have cut off.
+ */
 final class LocalLogTest {
   @TempDir Path folder;
   private Path file;
@@ -42,7 +44,8 @@ final class LocalLogTest {
   @Test
   void anEndTornAtAnyByteLosesOnlyTheTornEntries() throws IOException {
     for (int length = synced; length < whole.length; length++) {
-      assertThat(recover(Arrays.copyOf(whole, length))).isEqualTo(length < 2 * synced ? List.of("a") : List.of("a", "b"));
+      assertThat(recover(Arrays.copyOf(whole, length)))
+          .isEqualTo(length < 2 * synced ? List.of("a") : List.of("a", "b"));
     }
     assertThat(recover(Arrays.copyOf(whole, whole.length + 4096))).containsExactly("a", "b", "c");
   }
@@ -80,7 +83,8 @@ final class LocalLogTest {
     try (LocalLog log = new LocalLog(folder, 0, 1 << 20)) {
       Cut before = log.cut(Cut.EMPTY);
       Files.createDirectory(folder.resolve("1.log"));
-      assertThatThrownBy(log.appender().append(batch("refused"))::get).hasCauseInstanceOf(IOException.class);
+      assertThatThrownBy(log.appender().append(batch("refused"))::get)
+          .hasCauseInstanceOf(IOException.class);
       log.appender().append(batch("taken")).get();
       assertThat(idsBetween(log, before, log.cut(before))).containsExactly("taken");
     }

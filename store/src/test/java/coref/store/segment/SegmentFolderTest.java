@@ -65,7 +65,10 @@ final class SegmentFolderTest {
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     LongStream.range(0, ROWS).forEach(key -> rows.put(key, new byte[] {(byte) key}));
     folder = new SegmentFolder(path, blobs);
-    Segment segment = folder.write(1, 0, Long.MAX_VALUE, writer -> writer.write(PACKED, SegmentTest.cursor(rows))).orElseThrow();
+    Segment segment =
+        folder
+            .write(1, 0, Long.MAX_VALUE, writer -> writer.write(PACKED, SegmentTest.cursor(rows)))
+            .orElseThrow();
     stack = List.of(segment);
     file = folder.fileOf(segment);
   }
@@ -76,7 +79,9 @@ final class SegmentFolderTest {
   }
 
   private static void requireEveryRow(ShardView view) {
-    LongStream.range(0, ROWS).parallel().forEach(key -> assertThat(view.get(PACKED, key)).containsExactly((byte) key));
+    LongStream.range(0, ROWS)
+        .parallel()
+        .forEach(key -> assertThat(view.get(PACKED, key)).containsExactly((byte) key));
   }
 
   private void overwriteTheMiddle() throws IOException {
@@ -167,13 +172,15 @@ final class SegmentFolderTest {
   void aScanUnderWayOutlivesItsViewAndItsFile() throws IOException {
     ShardView view = folder.open(stack);
     List<Long> keys = new ArrayList<>();
-    view.scan(PACKED, (key, row) -> {
-      if (key == 0) {
-        view.close();
-        sweep(folder);
-      }
-      return keys.add(key);
-    });
+    view.scan(
+        PACKED,
+        (key, row) -> {
+          if (key == 0) {
+            view.close();
+            sweep(folder);
+          }
+          return keys.add(key);
+        });
     assertThat(keys).hasSize(ROWS);
     assertThatThrownBy(() -> view.get(PACKED, 1)).isInstanceOf(IllegalStateException.class);
     sweep(folder);

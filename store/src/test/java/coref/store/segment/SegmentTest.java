@@ -61,7 +61,8 @@ final class SegmentTest {
   private NavigableMap<Long, byte[]> rows(int count, LongSupplier keys) {
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     for (int i = 0; i < count; i++) {
-      byte[] text = ("director of company " + random.nextInt(999)).repeat(random.nextInt(4)).getBytes(UTF_8);
+      byte[] text =
+          ("director of company " + random.nextInt(999)).repeat(random.nextInt(4)).getBytes(UTF_8);
       rows.put(keys.getAsLong(), random.nextInt(10) == 0 ? Layer.TOMBSTONE : text);
     }
     return rows;
@@ -85,12 +86,13 @@ final class SegmentTest {
 
   @Test
   void readsAgreeWithATreeMapHoweverTheKeysLie() throws IOException {
-    List<LongSupplier> distributions = List.of(
-        this::uniform,
-        () -> random.nextInt(5000),
-        () -> Long.MAX_VALUE - random.nextInt(5000),
-        () -> uniform() >>> random.nextInt(63),
-        () -> random.nextInt(100) == 0 ? uniform() : (1L << 60) + random.nextInt(1 << 20));
+    List<LongSupplier> distributions =
+        List.of(
+            this::uniform,
+            () -> random.nextInt(5000),
+            () -> Long.MAX_VALUE - random.nextInt(5000),
+            () -> uniform() >>> random.nextInt(63),
+            () -> random.nextInt(100) == 0 ? uniform() : (1L << 60) + random.nextInt(1 << 20));
     for (LongSupplier keys : distributions) {
       for (int count : new int[] {0, 1, 30, 4000}) {
         NavigableMap<Long, byte[]> rows = rows(count, keys);
@@ -100,11 +102,13 @@ final class SegmentTest {
             assertThat(show(reader.get(table.id(), key))).isEqualTo(show(rows.get(key)));
             assertThat(show(reader.get(table.id(), key ^ 1))).isEqualTo(show(rows.get(key ^ 1)));
           }
-          assertThat(show(reader.cursor(table.id(), 0, Long.MAX_VALUE))).isEqualTo(show(cursor(rows)));
+          assertThat(show(reader.cursor(table.id(), 0, Long.MAX_VALUE)))
+              .isEqualTo(show(cursor(rows)));
           for (int i = 0; i < 10; i++) {
             long first = keys.getAsLong();
             long last = Math.max(first, keys.getAsLong());
-            assertThat(show(reader.cursor(table.id(), first, last))).isEqualTo(show(cursor(rows.subMap(first, true, last, true))));
+            assertThat(show(reader.cursor(table.id(), first, last)))
+                .isEqualTo(show(cursor(rows.subMap(first, true, last, true))));
           }
         }
       }
@@ -118,10 +122,11 @@ final class SegmentTest {
     random.nextBytes(huge);
     rows.put(1L << 62, huge);
     SegmentReader reader = SegmentReader.of(write(rows));
-    rows.forEach((key, row) -> {
-      assertThat(Arrays.equals(reader.get(TEXT.id(), key), row)).isTrue();
-      assertThat(Arrays.equals(reader.get(PACKED.id(), key), row)).isTrue();
-    });
+    rows.forEach(
+        (key, row) -> {
+          assertThat(Arrays.equals(reader.get(TEXT.id(), key), row)).isTrue();
+          assertThat(Arrays.equals(reader.get(PACKED.id(), key), row)).isTrue();
+        });
   }
 
   @Test
@@ -132,7 +137,8 @@ final class SegmentTest {
 
   @Test
   void keysOutOfOrderAreRefused() {
-    assertThatThrownBy(() -> write(rows(5, this::uniform).descendingMap())).hasMessageContaining("ascending");
+    assertThatThrownBy(() -> write(rows(5, this::uniform).descendingMap()))
+        .hasMessageContaining("ascending");
   }
 
   @Test
@@ -153,20 +159,27 @@ final class SegmentTest {
   }
 
   private static void requireNoWrongAnswer(byte[] damaged, NavigableMap<Long, byte[]> rows) {
-    unlessCorrupt(() -> {
-      SegmentReader reader = SegmentReader.of(damaged);
-      for (Table table : List.of(TEXT, PACKED)) {
-        rows.forEach((key, row) -> unlessCorrupt(() -> requireSame(reader.get(table.id(), key), row)));
-        unlessCorrupt(() -> {
-          RowCursor cursor = reader.cursor(table.id(), 0, Long.MAX_VALUE);
-          rows.forEach((key, row) -> requireSame(cursor.next() && cursor.key() == key ? cursor.row() : null, row));
+    unlessCorrupt(
+        () -> {
+          SegmentReader reader = SegmentReader.of(damaged);
+          for (Table table : List.of(TEXT, PACKED)) {
+            rows.forEach(
+                (key, row) -> unlessCorrupt(() -> requireSame(reader.get(table.id(), key), row)));
+            unlessCorrupt(
+                () -> {
+                  RowCursor cursor = reader.cursor(table.id(), 0, Long.MAX_VALUE);
+                  rows.forEach(
+                      (key, row) ->
+                          requireSame(
+                              cursor.next() && cursor.key() == key ? cursor.row() : null, row));
+                });
+          }
         });
-      }
-    });
   }
 
   private static void requireSame(byte[] found, byte[] expected) {
-    if (!Arrays.equals(found, expected) || Layer.isTombstone(found) != Layer.isTombstone(expected)) {
+    if (!Arrays.equals(found, expected)
+        || Layer.isTombstone(found) != Layer.isTombstone(expected)) {
       throw new AssertionError("read " + show(found) + " in place of " + show(expected));
     }
   }
