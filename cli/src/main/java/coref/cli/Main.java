@@ -15,6 +15,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       GenerateCommand.class,
       ResolveCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
       EvaluateCommand.class,
       VerifyCommand.class,
       ServeCommand.class,

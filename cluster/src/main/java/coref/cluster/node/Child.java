@@ -21,7 +21,7 @@ public record Child(
     Map<String, String> environment,
     Predicate<Members> wanted) {
 
-  /** A child that every node runs, from the moment it has reached the cluster. */
+  /** A child that every node runs, whether or not the cluster is within reach. */
   public static Child everywhere(String name, Class<?> main, int heapMb, String... jvmOptions) {
     return new Child(name, main, heapMb, List.of(jvmOptions), Map.of(), members -> true);
   }

@@ -1,16 +1,23 @@
 package coref.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** How the JVMs of a node are started. Several of them share a core, so each must be frugal. */
 public final class Jvm {
   /** For a JVM that mostly moves bytes: the optimizing compiler would cost more than it saves. */
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  /** The system property that says how much of the log is echoed to standard error. */
+  static final String ECHO_LEVEL = "coref.log.echo";
 
   private static final List<String> OPENED =
       List.of(
@@ -45,10 +52,36 @@ public final class Jvm {
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Djava.io.tmpdir=" + node.path("tmp"));
-    options.add("-Dlog4j2.configurationFile=classpath:coref/cluster/node/log4j2.properties");
-    options.add("-Dlog4j2.disableJmx=true");
-    options.add("-Dcoref.log=" + node.path("logs").resolve(name));
+    logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));
     return options;
+  }
+
+  /** Gives this JVM a bounded log, echoed to standard error. Call it before anything logs. */
+  static void logLikeChild(NodeConfig node, String name) {
+    logging(node, name).forEach(System::setProperty);
+    System.getProperties().putIfAbsent(ECHO_LEVEL, "info");
+  }
+
+  private static Map<String, String> logging(NodeConfig node, String name) {
+    return Map.of(
+        "log4j2.configurationFile", "classpath:coref/cluster/node/log4j2.properties",
+        "log4j2.disableJmx", "true",
+        "coref.log", node.path("logs").resolve(name).toString());
+  }
+
+  /** Whether the process is a JVM, other than this one, whose last argument is the given one. */
+  static boolean runsWith(ProcessHandle process, String lastArgument) {
+    if (process.pid() == ProcessHandle.current().pid()
+        || !process.info().command().orElse("").endsWith("/java")) {
+      return false;
+    }
+    try {
+      // On Linux, Java reads only the first page of a command line, and a class path can fill it.
+      Path full = Path.of("/proc/" + process.pid() + "/cmdline");
+      return new String(Files.readAllBytes(full), UTF_8).endsWith("\0" + lastArgument + "\0");
+    } catch (IOException e) {
+      return process.info().commandLine().orElse("").endsWith(" " + lastArgument);
+    }
   }
 
   public static String java() {
@@ -57,8 +90,17 @@ public final class Jvm {
 
   /** This JVM's class path, valid in any working directory. */
   public static String classPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
+    List<Path> entries =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath())
+            .toList();
+    Path folder = entries.get(0).getParent();
+    boolean oneFolderOfJars =
+        entries.size() > 1
+            && entries.stream()
+                .allMatch(jar -> folder.equals(jar.getParent()) && jar.toString().endsWith(".jar"));
+    return oneFolderOfJars
+        ? folder + File.separator + "*"
+        : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -57,12 +57,20 @@ public record NodeConfig(
   }
 
   public static NodeConfig load(Path dir) throws IOException {
-    return new ObjectMapper().readValue(dir.resolve(FILE).toFile(), NodeConfig.class);
+    return read(dir.resolve(FILE));
+  }
+
+  public static NodeConfig read(Path file) throws IOException {
+    return new ObjectMapper().readValue(file.toFile(), NodeConfig.class);
   }
 
   void save() throws IOException {
+    write(path(FILE));
+  }
+
+  void write(Path file) throws IOException {
     DurableFiles.replace(
-        path(FILE), new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+        file, new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
   }
 
   /** A file or folder inside the node's folder. */
@@ -73,6 +81,11 @@ public record NodeConfig(
   /** The local copies of segments, which the executor and the shard server share. */
   public Path segments() {
     return path("segments");
+  }
+
+  /** Where clients reach this node. */
+  public String url() {
+    return (setting("tls-cert").isPresent() ? "https://" : "http://") + address.hostAndPort(Port.HTTP);
   }
 
   public Secret secret() throws IOException {

@@ -11,7 +11,8 @@ public enum Port {
   SPARK_DRIVER,
   DRIVER_BLOCKS,
   EXECUTOR_BLOCKS,
-  SUPERVISOR;
+  SUPERVISOR,
+  VOTER_STATUS;
 
   /** How many consecutive ports a node reserves. */
   public static final int BLOCK = 16;

@@ -57,6 +57,22 @@ public final class Membership implements AutoCloseable {
     listeners.add(listener);
   }
 
+  /** Asks a node to hand its data and duties to the others, or takes that back. */
+  public void setDraining(String id, boolean draining) throws IOException {
+    if (draining) {
+      ZooKeepers.ensure(curator, DRAINING + "/" + id);
+    } else {
+      ZooKeepers.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
+    }
+  }
+
+  /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
+  public void remove(Member member) throws IOException {
+    String znode = MEMBERS + "/" + Member.znode(member.id(), member.address());
+    ZooKeepers.call(() -> curator.delete().quietly().forPath(znode));
+    setDraining(member.id(), false);
+  }
+
   private void refreshSoon() {
     if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
       var unused = thread.schedule(this::refresh, GATHER_MILLIS, MILLISECONDS);

@@ -1,37 +1,62 @@
 package coref.cluster.zookeeper;
 
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.admin.ZooKeeperAdmin;
 
 /** Connects a node's processes to ZooKeeper. */
 public final class ZooKeepers {
   /** Longer than an election of ZooKeeper's leader takes, so that sessions outlive one. */
   public static final int SESSION_MILLIS = 10_000;
 
+  /**
+   * For a session that holds up clients while its voter is silent. It moves to another voter after
+   * two thirds of this time.
+   */
+  public static final int SHORT_SESSION_MILLIS = 4_000;
+
   private static final int CONNECT_MILLIS = 2_000;
 
   private ZooKeepers() {}
 
   /**
-   * A started client that follows the voters as they change. It may not have connected yet. Its
-   * calls fail within seconds when ZooKeeper is out of reach, and are never repeated for the
-   * caller.
+   * A started client, which may not have connected yet. Its calls fail within seconds when
+   * ZooKeeper is out of reach, and are never repeated for the caller.
    */
   public static CuratorFramework connect(NodeConfig node) throws IOException {
+    return connect(node, SESSION_MILLIS, voter -> true);
+  }
+
+  /** The same, for a client that uses only the voters at some places of their list. */
+  public static CuratorFramework connect(NodeConfig node, int sessionMillis, IntPredicate places)
+      throws IOException {
     CuratorFramework curator =
         CuratorFrameworkFactory.builder()
-            .connectString(connectString(node))
-            .sessionTimeoutMs(SESSION_MILLIS)
+            .connectString(connectString(node, places))
+            // Curator's own way to follow the voters drops connections, and with them leadership.
+            // Instead, each new session looks them up.
+            .ensembleTracker(false)
+            .zookeeperFactory(
+                (stale, timeout, watcher, readOnly) ->
+                    new ZooKeeperAdmin(connectString(node, places), timeout, watcher))
+            .sessionTimeoutMs(sessionMillis)
             .connectionTimeoutMs(CONNECT_MILLIS)
+            .waitForShutdownTimeoutMs(0)
             .retryPolicy(new RetryNTimes(0, 0))
             .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy())
             .defaultData(new byte[0])
@@ -45,9 +70,24 @@ public final class ZooKeepers {
    * on, every ZooKeeper client of this JVM presents the cluster's secret.
    */
   public static String connectString(NodeConfig node) throws IOException {
-    return node.seeds().stream()
-        .map(seed -> seed.hostAndPort(Port.VOTER_CLIENT))
+    return connectString(node, voter -> true);
+  }
+
+  private static String connectString(NodeConfig node, IntPredicate places) throws IOException {
+    Logins.install(node.secret());
+    List<Address> voters = Ensemble.known(node).voters();
+    return IntStream.range(0, voters.size())
+        .filter(places)
+        .mapToObj(place -> voters.get(place).hostAndPort(Port.VOTER_CLIENT))
         .collect(Collectors.joining(","));
+  }
+
+  /** The voter that leads ZooKeeper, if one says so within a second. For people, not decisions. */
+  public static Optional<Address> leader(NodeConfig node) throws IOException {
+    return VoterStatus.askAll(Ensemble.known(node), node.secret()).entrySet().stream()
+        .filter(voter -> voter.getValue().leads())
+        .max(Map.Entry.comparingByValue(VoterStatus.BY_HISTORY))
+        .map(Map.Entry::getKey);
   }
 
   /** Makes a Curator call, which declares that it throws anything. */

@@ -1,0 +1,9 @@
+package coref.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "cluster",
+    description = "Starts, stops and looks after a cluster.",
+    subcommands = {ClusterUpCommand.class, ClusterDownCommand.class})
+final class ClusterCommand {}

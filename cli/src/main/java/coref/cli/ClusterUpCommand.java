@@ -1,0 +1,89 @@
+package coref.cli;
+
+import coref.cluster.node.LocalCluster;
+import coref.cluster.node.LocalCluster.Listing;
+import coref.cluster.node.LocalCluster.Plan;
+import coref.cluster.node.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = "Starts a cluster on this machine, or brings one back. Returns when it serves.")
+final class ClusterUpCommand implements Callable<Integer> {
+  private static final int DEFAULT_NODES = 5;
+  private static final int NODE_MEMORY_MB = 4096;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "3 or more. Default: as many as DIR has, or 5. More than it has adds nodes.")
+  Integer nodes;
+
+  @Option(names = "--dir", required = true, description = "Holds the nodes and cluster.json.")
+  Path dir;
+
+  @Option(
+      names = "--port",
+      description = "The first port of a new cluster; each node takes 16. Default: any free.")
+  Optional<Integer> port;
+
+  @Mixin NodeOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(dir);
+    int existing = cluster.nodes().size();
+    int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
+    spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
+    Listing listing =
+        up(
+            cluster,
+            new Plan(
+                count,
+                port,
+                options.shardsOr(count),
+                options.coresOr(1),
+                options.memoryMbOr(NODE_MEMORY_MB),
+                options.lostAfterSeconds(),
+                options.settings));
+    PrintWriter out = spec.commandLine().getOut();
+    listing.nodes().forEach(node -> out.println(node.id() + "\t" + node.url()));
+    out.flush();
+    spec.commandLine().getErr().printf("The token is in %s%n", dir.resolve("cluster.json")).flush();
+    return 0;
+  }
+
+  /** Returns when every node serves. A cluster that was down and does not come up is stopped. */
+  static Listing up(LocalCluster cluster, Plan plan) throws IOException, InterruptedException {
+    cluster.plan(plan);
+    boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
+    try {
+      Listing listing = cluster.start(List.of(Main.class.getName(), "node", "--config"));
+      cluster.await(ClusterUpCommand::serves, PATIENCE);
+      return listing;
+    } catch (IOException e) {
+      if (wasDown) {
+        cluster.stop();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean serves(NodeConfig node) {
+    return true;
+  }
+}

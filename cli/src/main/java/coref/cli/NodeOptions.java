@@ -1,0 +1,64 @@
+package coref.cli;
+
+import coref.model.BadInputException;
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The options that {@code node} and {@code cluster up} share. */
+final class NodeOptions {
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "Shards of a new cluster; it keeps them for life. Give as many as the cores that it is to"
+              + " grow to. Default: one for each founding node.")
+  Integer shards;
+
+  @Option(
+      names = "--lost-after",
+      paramLabel = "SECONDS",
+      description = "How long a node may be away before it is replaced. Default: ${DEFAULT-VALUE}.")
+  int lostAfterSeconds = 30;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Cores that a node uses.")
+  Integer cores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "MB",
+      description = "Memory for all of a node's processes.")
+  Integer memoryMb;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A further setting: see docs/deploy.md.")
+  Map<String, String> settings = new HashMap<>();
+
+  int shardsOr(int fallback) {
+    return positive("--shards", shards, fallback);
+  }
+
+  int coresOr(int fallback) {
+    return positive("--cores", cores, fallback);
+  }
+
+  int memoryMbOr(int fallback) {
+    return positive("--memory", memoryMb, fallback);
+  }
+
+  int lostAfterSeconds() {
+    return positive("--lost-after", lostAfterSeconds, 0);
+  }
+
+  private static int positive(String option, Integer given, int fallback) {
+    if (given != null && given < 1) {
+      throw new BadInputException("%s is %d; expected 1 or more.".formatted(option, given));
+    }
+    return given == null ? fallback : given;
+  }
+}

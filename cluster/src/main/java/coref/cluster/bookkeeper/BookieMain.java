@@ -1,0 +1,88 @@
+package coref.cluster.bookkeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.node.Child;
+import coref.cluster.node.DurableFiles;
+import coref.cluster.node.Jvm;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.Membership;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.UUID;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The bookie's process: it stores entries, and looks after the {@link Copies} of its ledgers. */
+public final class BookieMain {
+  private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
+  private static final String CLUSTER_ID = "/coref/id";
+  private static final long CHECK_EVERY_MILLIS = 1_000;
+
+  private BookieMain() {}
+
+  public static Child child() {
+    return Child.everywhere(
+        "bookie", BookieMain.class, 160, "-XX:MaxDirectMemorySize=256m", Jvm.QUICK_COMPILER_ONLY);
+  }
+
+  public static void main(String[] args) throws Exception {
+    NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    Ledgers ledgers = connect(node);
+    checkCluster(node, ledgers);
+    LocalBookie bookie;
+    try {
+      bookie = LocalBookie.start(node, ledgers);
+    } catch (IOException | RuntimeException e) {
+      startAfreshIfSafe(node, ledgers);
+      throw e;
+    }
+    LOG.info("The bookie is up");
+    Thread keeper =
+        new Thread(new Copies(node, ledgers, bookie, new Membership(ZooKeepers.connect(node))));
+    keeper.setDaemon(true);
+    keeper.start();
+    BookieServer server = bookie.server();
+    while (server.isRunning() && keeper.isAlive()) {
+      Thread.sleep(CHECK_EVERY_MILLIS);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+
+  /** A bookie exits if it cannot register, so its requests wait for ZooKeeper however long. */
+  private static Ledgers connect(NodeConfig node) {
+    while (true) {
+      try {
+        return Ledgers.connect(node, Integer.MAX_VALUE);
+      } catch (IOException e) {
+        LOG.info("Waiting for ZooKeeper");
+      }
+    }
+  }
+
+  /** A bookie deletes each ledger that ZooKeeper does not list: under another cluster's, all. */
+  private static void checkCluster(NodeConfig node, Ledgers ledgers) throws Exception {
+    byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
+    Ledgers.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
+    byte[] id = ledgers.zooKeeper().getData(CLUSTER_ID, false, null);
+    Path file = LocalBookie.folder(node).resolve("cluster-id");
+    if (Files.exists(file) && !Arrays.equals(id, Files.readAllBytes(file))) {
+      throw new IOException(
+          "%s holds another cluster's data. Check --seeds, or move the folder away."
+              .formatted(file.getParent()));
+    }
+    DurableFiles.replace(file, id);
+  }
+
+  /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
+  private static void startAfreshIfSafe(NodeConfig node, Ledgers ledgers) throws IOException {
+    if (new Census(ledgers).on(node.address()) == 0) {
+      LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
+      DurableFiles.deleteTree(LocalBookie.folder(node));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package coref.cluster.bookkeeper;
+
+import coref.cluster.node.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.net.BookieId;
+
+/** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
+public final class Census {
+  private static final int READ_AT_ONCE = 256;
+
+  private final Ledgers ledgers;
+
+  public Census(Ledgers ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  /** How many ledgers count on this node for a copy. */
+  public long on(Address node) throws IOException {
+    return needed().stream().filter(it -> bookiesOf(it).contains(LocalBookie.id(node))).count();
+  }
+
+  /** How many ledgers count on a bookie that is down. */
+  public long shortOfCopies() throws IOException {
+    Set<BookieId> up = bookiesUp();
+    return needed().stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count();
+  }
+
+  /** Whether this node's bookie takes new entries. */
+  public boolean writable(Address node) throws IOException {
+    return Ledgers.await(registry().getWritableBookies()).getValue().contains(LocalBookie.id(node));
+  }
+
+  Set<BookieId> bookiesUp() throws IOException {
+    Set<BookieId> up = new HashSet<>(Ledgers.await(registry().getWritableBookies()).getValue());
+    up.addAll(Ledgers.await(registry().getReadOnlyBookies()).getValue());
+    return up;
+  }
+
+  /** All but unfinished blobs, and streams that never began or are being trimmed. */
+  private List<LedgerMetadata> needed() throws IOException {
+    List<Long> ids = ledgers.list();
+    Set<Long> streams =
+        ledgers.streams().all().stream().map(Streams.Stream::id).collect(Collectors.toSet());
+    return describe(ids).stream()
+        .filter(
+            ledger ->
+                LedgerIds.isStream(ledger.getLedgerId())
+                    ? streams.contains(ledger.getLedgerId())
+                    : ledger.isClosed())
+        .toList();
+  }
+
+  /** The metadata of those that still exist. */
+  List<LedgerMetadata> describe(List<Long> ids) throws IOException {
+    List<LedgerMetadata> found = new ArrayList<>();
+    for (int from = 0; from < ids.size(); from += READ_AT_ONCE) {
+      List<CompletableFuture<LedgerMetadata>> reads =
+          ids.subList(from, Math.min(ids.size(), from + READ_AT_ONCE)).stream()
+              .map(ledgers.client()::getLedgerMetadata)
+              .toList();
+      for (var read : reads) {
+        try {
+          found.add(Ledgers.await(read));
+        } catch (IOException e) {
+          if (!Ledgers.isNoSuchLedger(e)) {
+            throw e;
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  static Set<BookieId> bookiesOf(LedgerMetadata ledger) {
+    Set<BookieId> bookies = new HashSet<>();
+    ledger.getAllEnsembles().values().forEach(bookies::addAll);
+    return bookies;
+  }
+
+  private RegistrationClient registry() {
+    return ledgers.client().getMetadataClientDriver().getRegistrationClient();
+  }
+}

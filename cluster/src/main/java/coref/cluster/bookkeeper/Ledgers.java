@@ -1,0 +1,233 @@
+package coref.cluster.bookkeeper;
+
+import static coref.cluster.node.NodeConfig.COPIES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.api.BKException;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * A BookKeeper client. Every entry is fsynced on three bookies before it is confirmed.
+ *
+ * <p>No ledger is ever opened with BookKeeper's recovery, which ends a ledger where one bookie says
+ * "no such entry", as a bookie with an old disk would. A blob's writer closes it, and a stream's
+ * length is kept in ZooKeeper: see {@link Streams}.
+ */
+public final class Ledgers implements AutoCloseable {
+  /** Takes a ledger's entries in order. */
+  public interface EntryConsumer {
+    void accept(byte[] entry) throws IOException;
+  }
+
+  /** Flat, so that one request lists all ledgers. The host is unused: we supply the session. */
+  static final String METADATA_URI = "zk+flat://unused/ledgers";
+
+  private static final String ROOT = "/ledgers";
+  private static final byte[] NO_PASSWORD = new byte[0];
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int READ_AT_ONCE = 8;
+
+  private final RenewingZooKeeper zooKeeper;
+  private final BookKeeper client;
+
+  private Ledgers(RenewingZooKeeper zooKeeper, BookKeeper client) {
+    this.zooKeeper = zooKeeper;
+    this.client = client;
+  }
+
+  /** Fails within seconds if ZooKeeper is out of reach, and so do its calls later. */
+  public static Ledgers connect(NodeConfig node) throws IOException {
+    return connect(node, 3);
+  }
+
+  /** With requests to ZooKeeper repeated this often. */
+  static Ledgers connect(NodeConfig node, int retries) throws IOException {
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, retries);
+    try {
+      return ZooKeepers.call(
+          () -> {
+            zooKeeper.waitForConnection();
+            for (String path :
+                List.of(
+                    ROOT,
+                    ROOT + "/available",
+                    ROOT + "/available/readonly",
+                    "/coref",
+                    Streams.ROOT)) {
+              createIfAbsent(zooKeeper, path, new byte[0]);
+            }
+            return new Ledgers(zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());
+          });
+    } catch (IOException | RuntimeException e) {
+      closeQuietly(zooKeeper);
+      throw e;
+    }
+  }
+
+  static void createIfAbsent(ZooKeeper zooKeeper, String path, byte[] data)
+      throws KeeperException, InterruptedException {
+    try {
+      if (zooKeeper.exists(path, false) == null) {
+        zooKeeper.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      }
+    } catch (KeeperException.NodeExistsException e) {
+      // Another node was quicker.
+    }
+  }
+
+  static ClientConfiguration settings() {
+    ClientConfiguration settings = new ClientConfiguration();
+    settings.setMetadataServiceUri(METADATA_URI);
+    settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
+    settings.setEnableBookieAddressTracking(false).setBookieAddressResolverEnabled(false);
+    settings.setNumIOThreads(1).setNumWorkerThreads(1);
+    // A silent bookie is replaced after two to three seconds, and avoided for a while.
+    settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
+    settings.setClientConnectTimeoutMillis(2_000).setReadEntryTimeout(5);
+    settings.enableBookieHealthCheck().setBookieHealthCheckInterval(1, SECONDS);
+    settings.setBookieErrorThresholdPerInterval(1).setBookieQuarantineTime(10, SECONDS);
+    settings.setFirstSpeculativeReadTimeout(400).setMaxSpeculativeReadTimeout(1_000);
+    settings.setReorderReadSequenceEnabled(true);
+    return settings;
+  }
+
+  public CompletableFuture<WriteAdvHandle> create(long id) {
+    return client
+        .newCreateLedgerOp()
+        .withEnsembleSize(COPIES)
+        .withWriteQuorumSize(COPIES)
+        .withAckQuorumSize(COPIES)
+        .withDigestType(DigestType.CRC32C)
+        .withPassword(NO_PASSWORD)
+        .makeAdv()
+        .withLedgerId(id)
+        .execute();
+  }
+
+  /** Opens a ledger that the caller knows to be there, though this session's voter may lag. */
+  public ReadHandle open(long id) throws IOException {
+    sync();
+    return await(
+        client
+            .newOpenLedgerOp()
+            .withLedgerId(id)
+            .withRecovery(false)
+            .withDigestType(DigestType.CRC32C)
+            .withPassword(NO_PASSWORD)
+            .execute());
+  }
+
+  /** Reads entries that are known to be written, each from any bookie that has it intact. */
+  public static void read(ReadHandle ledger, long first, long end, EntryConsumer consumer)
+      throws IOException {
+    for (long from = first; from < end; from += READ_AT_ONCE) {
+      long last = Math.min(from + READ_AT_ONCE, end) - 1;
+      try (LedgerEntries entries = await(ledger.readUnconfirmedAsync(from, last))) {
+        for (LedgerEntry entry : entries) {
+          consumer.accept(entry.getEntryBytes());
+        }
+      }
+    }
+  }
+
+  public List<Long> list() throws IOException {
+    sync();
+    return ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
+        .filter(name -> name.matches("L\\d+"))
+        .map(name -> Long.parseLong(name.substring(1)))
+        .toList();
+  }
+
+  /** Does nothing if the ledger is gone already. */
+  public void delete(long id) throws IOException {
+    try {
+      await(client.newDeleteLedgerOp().withLedgerId(id).execute());
+    } catch (IOException e) {
+      if (!isNoSuchLedger(e)) {
+        throw e;
+      }
+    }
+  }
+
+  static boolean isNoSuchLedger(IOException failure) {
+    return failure.getCause() instanceof BKException cause
+        && cause.getCode() == BKException.Code.NoSuchLedgerExistsOnMetadataServerException;
+  }
+
+  private void sync() throws IOException {
+    CompletableFuture<Integer> synced = new CompletableFuture<>();
+    zooKeeper.sync(ROOT, (code, path, context) -> synced.complete(code), null);
+    await(synced);
+  }
+
+  public Streams streams() {
+    return new Streams(zooKeeper);
+  }
+
+  public boolean inTouch() {
+    return zooKeeper.getState().isConnected();
+  }
+
+  BookKeeper client() {
+    return client;
+  }
+
+  ZooKeeper zooKeeper() {
+    return zooKeeper;
+  }
+
+  public static <T> T await(Future<T> future) throws IOException {
+    return await(future, PATIENCE);
+  }
+
+  public static <T> T await(Future<T> future, Duration limit) throws IOException {
+    try {
+      return future.get(limit.toMillis(), MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause().getMessage(), e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("The cluster's storage did not answer in time", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the cluster's storage");
+    }
+  }
+
+  @Override
+  public void close() {
+    closeQuietly(client);
+    closeQuietly(zooKeeper);
+  }
+
+  private static void closeQuietly(AutoCloseable closeable) {
+    try {
+      closeable.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (Exception e) {
+      // Nothing is lost: what was confirmed is on the bookies.
+    }
+  }
+}

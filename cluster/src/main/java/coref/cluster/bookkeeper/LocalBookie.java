@@ -1,0 +1,128 @@
+package coref.cluster.bookkeeper;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.apache.bookkeeper.stats.NullStatsLogger.INSTANCE;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.DurableFiles;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.LedgerStorage;
+import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.discover.ZKRegistrationManager;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
+import org.apache.bookkeeper.util.DiskChecker;
+
+/**
+ * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
+ * that check, and an empty one is welcome, since {@link Copies} refills both.
+ */
+record LocalBookie(BookieServer server, LedgerStorage storage) {
+  private static final long MB = 1 << 20;
+
+  /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
+  private static final long RESERVE_BYTES = 256 * MB;
+
+  static BookieId id(Address node) {
+    return BookieId.parse(node.hostAndPort(Port.BOOKIE));
+  }
+
+  static Path folder(NodeConfig node) {
+    return node.path("bookie");
+  }
+
+  static LocalBookie start(NodeConfig node, Ledgers ledgers) throws IOException {
+    for (String name : List.of("journal", "ledgers")) {
+      DurableFiles.sync(Files.createDirectories(folder(node).resolve(name).resolve("current")));
+      DurableFiles.sync(folder(node).resolve(name));
+    }
+    DurableFiles.sync(folder(node));
+    DurableFiles.sync(folder(node).getParent());
+    ServerConfiguration settings = settings(node);
+    return ZooKeepers.call(
+        () -> {
+          var allocator = BookieResources.createAllocator(settings);
+          DiskChecker disk = BookieResources.createDiskChecker(settings);
+          LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, INSTANCE);
+          LedgerStorage storage =
+              BookieResources.createLedgerStorage(
+                  settings, ledgers.client().getLedgerManager(), dirs, dirs, INSTANCE, allocator);
+          BookieImpl bookie =
+              new BookieImpl(
+                  settings,
+                  new ZKRegistrationManager(settings, ledgers.zooKeeper()),
+                  storage,
+                  disk,
+                  dirs,
+                  dirs,
+                  INSTANCE,
+                  allocator,
+                  BookieServiceInfo.NO_INFO);
+          BookieServer server =
+              new BookieServer(
+                  settings, bookie, INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
+          server.start();
+          return new LocalBookie(server, storage);
+        });
+  }
+
+  private static ServerConfiguration settings(NodeConfig node) throws IOException {
+    ServerConfiguration settings = new ServerConfiguration();
+    settings.setMetadataServiceUri(Ledgers.METADATA_URI);
+    settings.setZkTimeout(ZooKeepers.SHORT_SESSION_MILLIS);
+    settings.setAdvertisedAddress(node.address().host()).setAllowLoopback(true);
+    settings.setBookiePort(node.address().port(Port.BOOKIE));
+    settings.setBookieAuthProviderFactoryClass(SASLBookieAuthProviderFactory.class.getName());
+    settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
+    settings.setNumHighPriorityWorkerThreads(1);
+
+    settings.setJournalDirName(folder(node).resolve("journal").toString());
+    settings.setJournalSyncData(true).setJournalFlushWhenQueueEmpty(true);
+    settings.setMaxJournalSizeMB(32).setMaxBackupJournals(0).setJournalMaxMemorySizeMb(32);
+    settings.setProperty("journalPreAllocSizeMB", 4);
+
+    settings.setLedgerDirNames(new String[] {folder(node).resolve("ledgers").toString()});
+    settings.setLedgerStorageClass(DbLedgerStorage.class.getName());
+    settings.setFlushInterval(10_000);
+    settings.setProperty("dbStorage_writeCacheMaxSizeMb", 48);
+    settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 8);
+    settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+    settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);
+    settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
+    reclaimSoon(settings);
+    keepReserve(settings, Files.getFileStore(folder(node)).getTotalSpace());
+    return settings;
+  }
+
+  /** Most ledgers live for minutes. Small entry logs then die whole, or are cheap to compact. */
+  private static void reclaimSoon(ServerConfiguration settings) {
+    settings.setEntryLogSizeLimit(16 * MB);
+    settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
+    settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
+    settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);
+    settings.setMajorCompactionThreshold(0.7).setMajorCompactionInterval(120);
+    settings.setIsForceGCAllowWhenNoSpace(true);
+  }
+
+  /** The bookie turns read-only when only the reserve is left, and back at one and a half. */
+  private static void keepReserve(ServerConfiguration settings, long diskBytes) {
+    float reserve = (float) Math.min(0.1, (double) RESERVE_BYTES / diskBytes);
+    settings.setDiskUsageThreshold(1 - reserve);
+    settings.setDiskUsageWarnThreshold(1 - 2 * reserve);
+    settings.setDiskLowWaterMarkUsageThreshold(1 - 1.5f * reserve);
+    settings.setDiskCheckInterval(1_000);
+  }
+}

@@ -1,0 +1,168 @@
+package coref.cluster.bookkeeper;
+
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.store.Cut.Position;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * How far each stream of the ingest log reaches: a znode for each, beside its ledger.
+ *
+ * <p>A gateway acknowledges only what it has recorded here. So a cut is a read of these znodes: it
+ * asks no gateway and no bookie, and no failure of theirs can delay or shorten it. Every write
+ * names the version that it replaces, so sealing a stream stops its gateway for good.
+ */
+public final class Streams {
+  /** A stream as one version of its znode has it. */
+  public record Stream(long id, Position position, boolean sealed, int version) {
+    private Stream asSealed() {
+      return new Stream(id, position, true, version + 1);
+    }
+
+    private byte[] toBytes() {
+      return new ByteWriter()
+          .varint(position.entries())
+          .varint(position.mentions())
+          .varint(sealed ? 1 : 0)
+          .toBytes();
+    }
+
+    private static Stream fromBytes(long id, byte[] bytes, int version) {
+      ByteReader in = new ByteReader(bytes);
+      return new Stream(id, new Position(in.varint(), in.varint()), in.varint() == 1, version);
+    }
+  }
+
+  static final String ROOT = "/coref/log";
+
+  private static final byte[] EMPTY = new byte[0];
+
+  private final ZooKeeper zooKeeper;
+
+  Streams(ZooKeeper zooKeeper) {
+    this.zooKeeper = zooKeeper;
+  }
+
+  public CompletableFuture<Stream> create(long id) {
+    Stream stream = new Stream(id, Position.START, false, 0);
+    return commit(Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
+        .thenApply(done -> stream);
+  }
+
+  /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
+  public CompletableFuture<Stream> advance(Stream stream, Position to) {
+    Stream next = new Stream(stream.id(), to, false, stream.version() + 1);
+    return commit(
+            Op.setData(path(stream.id()), next.toBytes(), stream.version()),
+            Op.setData(ROOT, EMPTY, -1))
+        .thenApply(done -> next);
+  }
+
+  /** The stream as it will stay, unless it is gone. */
+  public Optional<Stream> seal(long id) throws IOException {
+    while (true) {
+      Optional<Stream> found = Ledgers.await(read(id));
+      if (found.isEmpty() || found.get().sealed()) {
+        return found;
+      }
+      if (tryCommit(sealing(found.get()))) {
+        return found.map(Stream::asSealed);
+      }
+    }
+  }
+
+  /** Seals the stream if it has not changed, without waiting to hear. */
+  public void trySeal(Stream stream) {
+    var unused = commit(sealing(stream));
+  }
+
+  private static Op sealing(Stream stream) {
+    return Op.setData(path(stream.id()), stream.asSealed().toBytes(), stream.version());
+  }
+
+  public void delete(Stream sealed) throws IOException {
+    tryCommit(Op.delete(path(sealed.id()), sealed.version()));
+  }
+
+  /**
+   * A number that changes whenever a stream advances. It is read after a round of ZooKeeper's
+   * quorum, so it and all later reads see every advance that completed before this call.
+   */
+  public int changes() throws IOException {
+    Ledgers.await(commit(Op.check(ROOT, -1)));
+    return ZooKeepers.call(() -> zooKeeper.exists(ROOT, false)).getVersion();
+  }
+
+  public List<Stream> all() throws IOException {
+    List<CompletableFuture<Optional<Stream>>> reads =
+        ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
+            .map(name -> read(Long.parseLong(name)))
+            .toList();
+    List<Stream> streams = new ArrayList<>();
+    for (var read : reads) {
+      Ledgers.await(read).ifPresent(streams::add);
+    }
+    return streams;
+  }
+
+  public CompletableFuture<Optional<Stream>> read(long id) {
+    CompletableFuture<Optional<Stream>> result = new CompletableFuture<>();
+    zooKeeper.getData(
+        path(id),
+        false,
+        (code, path, context, bytes, stat) -> {
+          switch (Code.get(code)) {
+            case OK -> result.complete(Optional.of(Stream.fromBytes(id, bytes, stat.getVersion())));
+            case NONODE -> result.complete(Optional.empty());
+            default -> result.completeExceptionally(KeeperException.create(Code.get(code), path));
+          }
+        },
+        null);
+    return result;
+  }
+
+  /** False if the stream has changed or is gone. */
+  private boolean tryCommit(Op op) throws IOException {
+    try {
+      Ledgers.await(commit(op));
+      return true;
+    } catch (IOException e) {
+      if (e.getCause() instanceof KeeperException.BadVersionException
+          || e.getCause() instanceof KeeperException.NoNodeException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private CompletableFuture<Void> commit(Op... ops) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    zooKeeper.multi(
+        List.of(ops),
+        (code, path, context, results) -> {
+          if (Code.get(code) == Code.OK) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
+          }
+        },
+        null);
+    return result;
+  }
+
+  private static String path(long id) {
+    return ROOT + "/" + id;
+  }
+}

@@ -1,0 +1,2 @@
+/** BookKeeper: the client, the bookie, and the rebuilding of lost copies. */
+package coref.cluster.bookkeeper;

@@ -1,0 +1,53 @@
+package coref.cluster.node;
+
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Finds ports on the loopback address for a local cluster. */
+final class FreePorts {
+  private static final String HOST = "127.0.0.1";
+
+  // Below the range that Linux gives to outgoing connections, which could take a port first.
+  private static final int LOWEST = 20_000;
+  private static final int HIGHEST = 32_000;
+  private static final int TRIES = 100;
+
+  private FreePorts() {}
+
+  /** Consecutive blocks of ports for so many nodes, from the given port or from any. */
+  static List<Address> blocks(int nodes, Optional<Integer> first, List<Address> taken)
+      throws IOException {
+    for (int i = 0; i < TRIES; i++) {
+      int from =
+          first.orElse(
+              ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST) / Port.BLOCK * Port.BLOCK);
+      List<Address> blocks =
+          IntStream.range(0, nodes).mapToObj(n -> new Address(HOST, from + n * Port.BLOCK)).toList();
+      var busy = IntStream.range(from, from + nodes * Port.BLOCK).filter(p -> !free(p)).findFirst();
+      if (busy.isEmpty() && blocks.stream().noneMatch(taken::contains)) {
+        return blocks;
+      }
+      if (first.isPresent()) {
+        throw new BadInputException(
+            "Port %d is in use, and %d nodes need %d ports from %d on. Give another --port, or none."
+                .formatted(busy.orElse(from), nodes, nodes * Port.BLOCK, from));
+      }
+    }
+    throw new IOException("Found no free ports. Give --port.");
+  }
+
+  private static boolean free(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(HOST, port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package coref.cluster.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.zookeeper.Ensemble;
+import coref.model.BadInputException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Several nodes on this machine. Their folder holds the secret, {@code cluster.json}, and for each
+ * node its settings and its own folder.
+ */
+public final class LocalCluster {
+  private static final long POLL_MILLIS = 200;
+  private static final long STOP_SECONDS = 15;
+
+  /**
+   * What a new cluster is like. An existing one keeps its ports and shards.
+   *
+   * @param port the first node's; empty for any that are free
+   */
+  public record Plan(
+      int nodes,
+      Optional<Integer> port,
+      int shards,
+      int cores,
+      int memoryMb,
+      int lostAfterSeconds,
+      Map<String, String> settings) {}
+
+  /** The contents of {@code cluster.json}. */
+  public record Listing(String token, List<Entry> nodes) {}
+
+  /** One node of the listing. */
+  public record Entry(String id, long pid, String url, String data, List<String> command) {}
+
+  private final Path dir;
+  private final Map<String, Process> started = new HashMap<>();
+
+  public LocalCluster(Path dir) {
+    this.dir = dir.toAbsolutePath().normalize();
+  }
+
+  /** The nodes' settings, in order. */
+  public List<NodeConfig> nodes() throws IOException {
+    List<NodeConfig> nodes = new ArrayList<>();
+    while (Files.exists(configFile(id(nodes.size())))) {
+      nodes.add(NodeConfig.read(configFile(id(nodes.size()))));
+    }
+    return nodes;
+  }
+
+  /** Writes the settings of the nodes that are not there yet. */
+  public void plan(Plan plan) throws IOException {
+    List<NodeConfig> old = nodes();
+    if (plan.nodes() < NodeConfig.COPIES) {
+      throw new BadInputException(
+          "--nodes is %d; a cluster needs %d, since each mention is kept on that many. For one process, use `coref serve`."
+              .formatted(plan.nodes(), NodeConfig.COPIES));
+    }
+    if (plan.nodes() < old.size()) {
+      throw new BadInputException(
+          "--nodes is %d, but %s has %d. Give that number, or a larger one to add nodes."
+              .formatted(plan.nodes(), dir, old.size()));
+    }
+    Path secret = dir.resolve("secret");
+    Secret.readOrCreate(secret);
+    Optional<Integer> first = old.isEmpty() ? plan.port() : Optional.empty();
+    List<Address> taken = old.stream().map(NodeConfig::address).toList();
+    List<Address> added = FreePorts.blocks(plan.nodes() - old.size(), first, taken);
+    List<Address> seeds =
+        old.isEmpty() ? added.stream().limit(Ensemble.VOTERS).toList() : old.get(0).seeds();
+    // The first is written last, so that an interrupted plan counts as none.
+    for (int i = plan.nodes() - 1; i >= old.size(); i--) {
+      new NodeConfig(
+              id(i),
+              dir.resolve(id(i)).toString(),
+              added.get(i - old.size()),
+              seeds,
+              secret.toString(),
+              old.isEmpty() ? plan.shards() : old.get(0).shards(),
+              plan.cores(),
+              plan.memoryMb(),
+              plan.lostAfterSeconds(),
+              old.isEmpty() ? plan.settings() : old.get(0).settings())
+          .write(configFile(id(i)));
+    }
+  }
+
+  /**
+   * Starts the nodes that are not running, and writes {@code cluster.json}.
+   *
+   * @param main the main class and its first arguments. The file of a node's settings is the last
+   */
+  public Listing start(List<String> main) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (NodeConfig node : nodes()) {
+      Optional<ProcessHandle> running = supervisor(node);
+      long pid = running.isPresent() ? running.get().pid() : start(node, main).pid();
+      entries.add(new Entry(node.id(), pid, node.url(), node.dir(), command(node, main)));
+    }
+    Listing listing = new Listing(Secret.read(dir.resolve("secret")).adminToken(), entries);
+    DurableFiles.replace(
+        dir.resolve("cluster.json"),
+        new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(listing));
+    return listing;
+  }
+
+  public Process start(NodeConfig node, List<String> main) throws IOException {
+    Process process =
+        new ProcessBuilder(command(node, main))
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile(node).toFile())
+            .start();
+    started.put(node.id(), process);
+    return process;
+  }
+
+  private List<String> command(NodeConfig node, List<String> main) {
+    List<String> command = new ArrayList<>(List.of(Jvm.java()));
+    command.addAll(List.of("-Xms8m", "-Xmx64m", "-XX:+UseSerialGC", Jvm.QUICK_COMPILER_ONLY));
+    command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(List.of("-D" + Jvm.ECHO_LEVEL + "=fatal", "-cp", Jvm.classPath()));
+    command.addAll(main);
+    command.add(configFile(node.id()).toString());
+    return command;
+  }
+
+  /** Waits until each node has joined and passes the test. */
+  public void await(Predicate<NodeConfig> ready, Duration limit)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + limit.toNanos();
+    List<NodeConfig> nodes = nodes();
+    for (NodeConfig node : nodes) {
+      while (status(node).filter(NodeStatus::joined).isEmpty() || !ready.test(node)) {
+        for (NodeConfig any : nodes) {
+          failIfExited(any);
+        }
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException(
+              "%s is not ready after %d s. Its logs are in %s"
+                  .formatted(node.id(), limit.toSeconds(), node.path("logs")));
+        }
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+  }
+
+  private void failIfExited(NodeConfig node) throws IOException {
+    if (started.containsKey(node.id()) && !started.get(node.id()).isAlive()) {
+      throw new IOException(node.id() + " exited: " + Files.readString(outputFile(node)).strip());
+    }
+  }
+
+  public Optional<NodeStatus> status(NodeConfig node) throws IOException {
+    return StatusPort.ask(node.address(), Port.SUPERVISOR, node.secret(), NodeStatus.class);
+  }
+
+  /** Stops every process of the nodes, also those that are paused or were started by hand. */
+  public void stop() throws IOException, InterruptedException {
+    List<NodeConfig> nodes = nodes();
+    if (nodes.isEmpty()) {
+      throw new BadInputException(dir + " holds no cluster. Give the --dir of `cluster up`.");
+    }
+    List<ProcessHandle> all = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      supervisor(node).ifPresent(all::add);
+    }
+    all.forEach(ProcessHandle::destroy);
+    long deadline = System.nanoTime() + SECONDS.toNanos(STOP_SECONDS);
+    while (all.stream().anyMatch(LocalCluster::runs) && System.nanoTime() - deadline < 0) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    for (NodeConfig node : nodes) {
+      kill(node);
+    }
+  }
+
+  /** Kills all of a node's processes at once. */
+  public void kill(NodeConfig node) throws InterruptedException {
+    for (List<ProcessHandle> left; !(left = processes(node)).isEmpty(); ) {
+      left.forEach(ProcessHandle::destroyForcibly);
+      Thread.sleep(POLL_MILLIS / 10);
+    }
+  }
+
+  /** The supervisor and its children, known by their last argument: pids may have been reused. */
+  public List<ProcessHandle> processes(NodeConfig node) {
+    String config = configFile(node.id()).toString();
+    return ProcessHandle.allProcesses()
+        .filter(it -> Jvm.runsWith(it, config) || Jvm.runsWith(it, node.dir()))
+        .toList();
+  }
+
+  private Optional<ProcessHandle> supervisor(NodeConfig node) {
+    String config = configFile(node.id()).toString();
+    return ProcessHandle.allProcesses().filter(it -> Jvm.runsWith(it, config)).findAny();
+  }
+
+  /** A process that has ended, but that its parent has not reaped, has no command. */
+  private static boolean runs(ProcessHandle process) {
+    return process.isAlive() && process.info().command().isPresent();
+  }
+
+  private static String id(int index) {
+    return "node" + index;
+  }
+
+  private Path configFile(String id) {
+    return dir.resolve(id + ".json");
+  }
+
+  private Path outputFile(NodeConfig node) {
+    return dir.resolve(node.id() + ".out");
+  }
+}

@@ -1,0 +1,116 @@
+package coref.cluster.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.sun.jna.Function;
+import com.sun.jna.Platform;
+import coref.cluster.bookkeeper.BookieMain;
+import coref.cluster.voter.VoterMain;
+import coref.cluster.zookeeper.Registration;
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The supervisor: it makes the node a member of the cluster, and keeps its children running.
+ *
+ * <p>Every process here is made to be killed. Stopping a node in good order only saves its peers
+ * the wait for a timeout.
+ */
+public final class Node {
+  private static final long TEND_EVERY_MILLIS = 200;
+
+  private final NodeConfig config;
+  private final Registration registration;
+  private final List<ChildProcess> children = new ArrayList<>();
+  private final CountDownLatch stopping = new CountDownLatch(1);
+  private final CountDownLatch stopped = new CountDownLatch(1);
+
+  private Node(NodeConfig config, List<Child> roles) throws IOException {
+    this.config = config;
+    this.registration = new Registration(config);
+    children.add(new ChildProcess(config, VoterMain.child(registration::isVoter)));
+    children.add(new ChildProcess(config, BookieMain.child()));
+    roles.forEach(role -> children.add(new ChildProcess(config, role)));
+  }
+
+  /** Runs a voter if need be, a bookie and the given roles, until this JVM is told to end. */
+  public static void run(NodeConfig config, List<Child> roles)
+      throws IOException, InterruptedException {
+    Secret secret = config.secret();
+    Files.createDirectories(Path.of(config.dir()));
+    try (FileChannel lock = FileChannel.open(config.path("lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new BadInputException(
+            "Another node is running in %s. Stop it, or give this one its own --dir."
+                .formatted(config.dir()));
+      }
+      // Children that died left the native libraries that they had unpacked.
+      DurableFiles.deleteTree(config.path("tmp"));
+      Jvm.logLikeChild(config, "node");
+      leadProcessGroup();
+      config.save();
+      Node node = new Node(config, roles);
+      try (StatusPort unused =
+          new StatusPort(config.address().socket(Port.SUPERVISOR), secret, node::status)) {
+        node.supervise();
+      }
+    }
+  }
+
+  /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */
+  private static void leadProcessGroup() {
+    try {
+      Function.getFunction(Platform.C_LIBRARY_NAME, "setsid").invokeInt(new Object[0]);
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(Node.class).warn("Cannot lead a process group: {}", e.toString());
+    }
+  }
+
+  private void supervise() throws InterruptedException {
+    LoggerFactory.getLogger(Node.class)
+        .info("Node {} is starting at {}, in {}", config.id(), config.address(), config.dir());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    try {
+      registration.start();
+      do {
+        for (ChildProcess child : children) {
+          child.tend(registration.members());
+        }
+      } while (!stopping.await(TEND_EVERY_MILLIS, MILLISECONDS));
+    } finally {
+      registration.close();
+      children.forEach(ChildProcess::askToEnd);
+      for (ChildProcess child : children) {
+        child.awaitEnd();
+      }
+      stopped.countDown();
+    }
+  }
+
+  private void stop() {
+    stopping.countDown();
+    try {
+      stopped.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private NodeStatus status() {
+    Map<String, Long> pids = new TreeMap<>();
+    children.forEach(child -> child.pid().ifPresent(pid -> pids.put(child.name(), pid)));
+    return new NodeStatus(
+        ProcessHandle.current().pid(), registration.ensemble(), registration.joined(), pids);
+  }
+}

@@ -1,0 +1,12 @@
+package coref.cluster.node;
+
+import coref.cluster.zookeeper.Ensemble;
+import java.util.Map;
+
+/**
+ * What a supervisor tells on its {@link StatusPort}.
+ *
+ * @param joined whether it is in touch with ZooKeeper, as a member
+ * @param children the pid of each one that runs, by name
+ */
+public record NodeStatus(long pid, Ensemble ensemble, boolean joined, Map<String, Long> children) {}

@@ -1,0 +1,221 @@
+package coref.cluster.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.bookkeeper.LedgerIds;
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.Streams.Stream;
+import coref.store.Batch;
+import coref.store.Cut;
+import coref.store.Cut.Position;
+import coref.store.IngestLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's end of the log. One thread commits waiting batches in groups: first to three bookies,
+ * then their position to ZooKeeper.
+ *
+ * <p>After any failure the stream is abandoned and a new one begun. Its last group may then be in
+ * the log twice, which is harmless: admitting a mention again changes nothing.
+ */
+final class LedgerAppender implements IngestLog.Appender {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerAppender.class);
+
+  /** The most bytes in flight. A failure may mean a slow disk, and halves it for a while. */
+  private static final int MAX_GROUP_BYTES = 2 << 20;
+
+  /** Only whole streams are trimmed, so they are kept short. */
+  private static final long STREAM_BYTES = 32 << 20;
+
+  /** Enough to replace a silent bookie and a silent voter. */
+  private static final Duration GROUP_DEADLINE = Duration.ofSeconds(6);
+
+  private static final long IDLE_SECONDS = 10;
+
+  private record Append(Batch batch, CompletableFuture<Void> done) {}
+
+  private final LazyLedgers ledgers;
+  private final BlockingQueue<Append> waiting = new LinkedBlockingQueue<>();
+
+  /** How many mentions were acknowledged in each stream that may not be trimmed yet. */
+  private final Map<Long, Long> acknowledged = new ConcurrentHashMap<>();
+
+  private final Thread thread = new Thread(this::run, "appender");
+  private volatile boolean closed;
+  private int groupBytes = MAX_GROUP_BYTES;
+  private WriteAdvHandle ledger;
+  private Stream stream;
+
+  LedgerAppender(LazyLedgers ledgers) {
+    this.ledgers = ledgers;
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public CompletableFuture<Void> append(Batch batch) {
+    Append append = new Append(batch, new CompletableFuture<>());
+    waiting.add(append);
+    if (closed) {
+      failWaiting(new IOException("The gateway is stopping"));
+    }
+    return append.done();
+  }
+
+  @Override
+  public long backlog(Cut published) {
+    long backlog = 0;
+    for (Map.Entry<Long, Long> own : acknowledged.entrySet()) {
+      backlog += Math.max(0, own.getValue() - published.of(own.getKey()).mentions());
+    }
+    return backlog;
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        Append first = waiting.poll(IDLE_SECONDS, SECONDS);
+        if (first == null) {
+          endStream();
+        } else {
+          commitOrFail(group(first));
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      failWaiting(new IOException("The gateway is stopping"));
+    }
+  }
+
+  private List<Append> group(Append first) {
+    List<Append> group = new ArrayList<>(List.of(first));
+    int bytes = first.batch().bytes().length;
+    for (Append next; bytes < groupBytes && (next = waiting.poll()) != null; ) {
+      group.add(next);
+      bytes += next.batch().bytes().length;
+    }
+    return group;
+  }
+
+  private void commitOrFail(List<Append> group) {
+    long deadline = System.nanoTime() + GROUP_DEADLINE.toNanos();
+    try {
+      if (!tryCommitToOpenStream(group, deadline)) {
+        beginStream(deadline);
+        commit(group, deadline);
+      }
+      groupBytes = Math.min(MAX_GROUP_BYTES, groupBytes + groupBytes / 8 + 1);
+      group.forEach(append -> append.done().complete(null));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not append to the log: {}", e.toString());
+      endStream();
+      IOException failure =
+          new IOException("Could not write to three nodes: " + e.getMessage(), e);
+      group.forEach(append -> append.done().completeExceptionally(failure));
+      // Those behind would each wait as long, and their clients are better off elsewhere.
+      failWaiting(failure);
+    }
+  }
+
+  /** The open stream may have been sealed meanwhile, which is no reason to refuse the group. */
+  private boolean tryCommitToOpenStream(List<Append> group, long deadline) {
+    if (ledger != null && ledger.getLength() < STREAM_BYTES) {
+      try {
+        commit(group, deadline);
+        return true;
+      } catch (IOException e) {
+        LOG.info("Abandoning stream {}: {}", stream.id(), e.toString());
+        groupBytes = Math.max(groupBytes / 2, 64 << 10);
+      }
+    }
+    endStream();
+    return false;
+  }
+
+  private void commit(List<Append> group, long deadline) throws IOException {
+    long entries = stream.position().entries();
+    long mentions = stream.position().mentions();
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (Append append : group) {
+      writes.add(ledger.writeAsync(entries++, LedgerLog.encode(append.batch())));
+      mentions += append.batch().mentions();
+    }
+    for (CompletableFuture<Long> write : writes) {
+      await(write, deadline);
+    }
+    stream =
+        await(ledgers.get().streams().advance(stream, new Position(entries, mentions)), deadline);
+    acknowledged.put(stream.id(), mentions);
+  }
+
+  private void beginStream(long deadline) throws IOException {
+    if (!ledgers.get().inTouch() || System.nanoTime() - deadline > 0) {
+      throw new IOException("this node is out of touch with the others");
+    }
+    long id = LedgerIds.newStream();
+    WriteAdvHandle created = await(ledgers.get().create(id), deadline);
+    stream = await(ledgers.get().streams().create(id), deadline);
+    ledger = created;
+  }
+
+  /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */
+  private void endStream() {
+    if (ledger == null && acknowledged.isEmpty()) {
+      return;
+    }
+    try {
+      if (ledger != null) {
+        var unusedClose = ledger.closeAsync();
+        ledger = null;
+        ledgers.get().streams().trySeal(stream);
+      }
+      forgetTrimmed();
+    } catch (IOException e) {
+      LOG.debug("Could not seal a stream", e);
+    }
+  }
+
+  private void forgetTrimmed() throws IOException {
+    for (long id : acknowledged.keySet()) {
+      var unused =
+          ledgers
+              .get()
+              .streams()
+              .read(id)
+              .thenAccept(
+                  found -> {
+                    if (found.isEmpty()) {
+                      acknowledged.remove(id);
+                    }
+                  });
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> future, long deadline) throws IOException {
+    return Ledgers.await(future, Duration.ofNanos(deadline - System.nanoTime()));
+  }
+
+  private void failWaiting(IOException failure) {
+    for (Append append; (append = waiting.poll()) != null; ) {
+      append.done().completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+}

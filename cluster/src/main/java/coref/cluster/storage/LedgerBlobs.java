@@ -1,0 +1,101 @@
+package coref.cluster.storage;
+
+import coref.cluster.bookkeeper.LedgerIds;
+import coref.cluster.bookkeeper.Ledgers;
+import coref.store.Blobs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Each blob is one closed ledger, whose id is the blob's. */
+final class LedgerBlobs implements Blobs {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobs.class);
+  private static final int ENTRY_BYTES = 256 << 10;
+
+  /**
+   * Entries in flight, for each attempt. With more, a busy bookie misses its deadline and is taken
+   * for dead. A failure may mean a slow disk, so the next attempt asks for less.
+   */
+  private static final int[] WINDOWS = {8, 2, 1};
+
+  private final LazyLedgers ledgers;
+
+  LedgerBlobs(LazyLedgers ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  @Override
+  public long put(Path file, long epoch) throws IOException {
+    IOException failure = null;
+    for (int window : WINDOWS) {
+      try {
+        return write(file, LedgerIds.newBlob(epoch), window);
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // What was written is garbage, and goes when the epoch is published.
+        LOG.warn("Could not store {}: {}", file.getFileName(), e.toString());
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private long write(Path file, long id, int window) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id));
+      Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
+      long entry = 0;
+      for (byte[] bytes; (bytes = in.readNBytes(ENTRY_BYTES)).length > 0; ) {
+        if (inFlight.size() == window) {
+          Ledgers.await(inFlight.remove());
+        }
+        inFlight.add(ledger.writeAsync(entry++, bytes));
+      }
+      for (CompletableFuture<Long> write : inFlight) {
+        Ledgers.await(write);
+      }
+      Ledgers.await(ledger.closeAsync());
+      return id;
+    }
+  }
+
+  @Override
+  public void fetch(long id, Path file) throws IOException {
+    ReadHandle ledger = ledgers.get().open(id);
+    try {
+      if (!ledger.isClosed()) {
+        throw new IOException("Blob %d is not complete".formatted(id));
+      }
+      try (OutputStream out = Files.newOutputStream(file)) {
+        Ledgers.read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
+      }
+    } finally {
+      var unused = ledger.closeAsync();
+    }
+  }
+
+  @Override
+  public List<Listed> list() throws IOException {
+    return ledgers.get().list().stream()
+        .filter(id -> !LedgerIds.isStream(id))
+        .map(id -> new Listed(id, LedgerIds.epochOf(id)))
+        .toList();
+  }
+
+  @Override
+  public void delete(long id) throws IOException {
+    ledgers.get().delete(id);
+  }
+}

@@ -1,0 +1,108 @@
+package coref.cluster.storage;
+
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.Streams;
+import coref.cluster.bookkeeper.Streams.Stream;
+import coref.cluster.node.Absences;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.store.Batch;
+import coref.store.Cut;
+import coref.store.Cut.Position;
+import coref.store.IngestLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.bookkeeper.client.api.ReadHandle;
+
+/** The ingest log: each stream's entries are in a ledger, and its length is in {@link Streams}. */
+final class LedgerLog implements IngestLog {
+  /** After this long without an append, a stream's gateway is taken to be done with it, or dead. */
+  private static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
+
+  private record Taken(int changes, Cut cut) {}
+
+  private final LazyLedgers ledgers;
+  private final Absences<Stream> idle = new Absences<>(ABANDONED_AFTER);
+  private volatile Taken last;
+
+  LedgerLog(LazyLedgers ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  @Override
+  public Appender appender() {
+    return new LedgerAppender(ledgers);
+  }
+
+  /** With nothing new, it is the previous cut itself, for the price of one round. */
+  @Override
+  public Cut cut(Cut previous) throws IOException {
+    Streams streams = ledgers.get().streams();
+    int changes = streams.changes();
+    if (new Taken(changes, previous).equals(last)) {
+      return previous;
+    }
+    SortedMap<Long, Position> positions = new TreeMap<>();
+    for (Stream stream : streams.all()) {
+      if (stream.position().entries() < previous.of(stream.id()).entries()) {
+        throw new IOException("The log has gone backwards: " + stream);
+      }
+      if (stream.position().entries() > 0) {
+        positions.put(stream.id(), stream.position());
+      }
+    }
+    boolean grown =
+        positions.entrySet().stream().anyMatch(s -> !s.getValue().equals(previous.of(s.getKey())));
+    Cut cut = grown ? new Cut(positions) : previous;
+    last = new Taken(changes, cut);
+    return cut;
+  }
+
+  @Override
+  public void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException {
+    if (first < end) {
+      ReadHandle ledger = ledgers.get().open(stream);
+      try {
+        Ledgers.read(ledger, first, end, entry -> consumer.accept(decode(entry)));
+      } finally {
+        var unused = ledger.closeAsync();
+      }
+    }
+  }
+
+  /** Drops whole streams. Later cuts leave them out: a stream's id is never used again. */
+  @Override
+  public synchronized void trim(Cut published) throws IOException {
+    Streams streams = ledgers.get().streams();
+    List<Stream> covered = streams.all().stream().filter(s -> covers(published, s)).toList();
+    Set<Stream> abandoned = idle.tooLong(covered);
+    for (Stream stream : covered) {
+      if (stream.sealed() || abandoned.contains(stream)) {
+        Optional<Stream> sealed = streams.seal(stream.id()).filter(s -> covers(published, s));
+        if (sealed.isPresent()) {
+          ledgers.get().delete(stream.id());
+          streams.delete(sealed.get());
+        }
+      }
+    }
+  }
+
+  private static boolean covers(Cut cut, Stream stream) {
+    return cut.of(stream.id()).equals(stream.position());
+  }
+
+  static byte[] encode(Batch batch) {
+    return new ByteWriter().varint(batch.mentions()).bytes(batch.bytes()).toBytes();
+  }
+
+  private static Batch decode(byte[] entry) {
+    ByteReader in = new ByteReader(entry);
+    return new Batch(in.count(), in.bytes());
+  }
+}

@@ -1,0 +1,28 @@
+package coref.cluster.storage;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+
+/**
+ * The contents of the epoch pointer's znode.
+ *
+ * @param moving whether a distributor has announced the next epoch. No lease is granted then
+ */
+record Pointer(long epoch, long oldest, boolean moving) {
+  static final String ZNODE = "/coref/pointer";
+  static final String MANIFESTS = "/coref/manifests";
+  static final String REFITS = "/coref/refits";
+
+  static String manifestZnode(long epoch) {
+    return MANIFESTS + "/" + epoch;
+  }
+
+  byte[] toBytes() {
+    return new ByteWriter().varint(epoch).varint(oldest).varint(moving ? 1 : 0).toBytes();
+  }
+
+  static Pointer fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Pointer(in.varint(), in.varint(), in.varint() == 1);
+  }
+}

@@ -1,0 +1,148 @@
+package coref.cluster.storage;
+
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.EpochPointer;
+import coref.store.Manifest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * The epoch pointer is a znode, and each retained manifest is another. Every change is one
+ * transaction, which checks that the caller still leads and that the pointer is as it was read.
+ */
+final class ZooKeeperPointer implements EpochPointer {
+  /** A tenth more than a lease, for clocks that run at different rates. */
+  private static final long WAIT_OUT_MILLIS = LatestEpoch.LEASE.toMillis() * 11 / 10;
+
+  private static final int RETIRE_AT_ONCE = 500;
+
+  private final CuratorFramework curator;
+  private final LatestEpoch latest;
+  private final Optional<String> leaderZnode;
+
+  ZooKeeperPointer(CuratorFramework curator, LatestEpoch latest, Optional<String> leaderZnode) {
+    this.curator = curator;
+    this.latest = latest;
+    this.leaderZnode = leaderZnode;
+  }
+
+  @Override
+  public Manifest latest() throws IOException {
+    return latest.read().manifest();
+  }
+
+  @Override
+  public Optional<Manifest> at(long epoch) throws IOException {
+    Pointer pointer = latest.read().pointer();
+    if (epoch < pointer.oldest() || epoch > pointer.epoch()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(latest.manifest(epoch));
+    } catch (IOException e) {
+      if (epoch < oldest()) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public long oldest() throws IOException {
+    return latest.read().pointer().oldest();
+  }
+
+  @Override
+  public void publish(Manifest next) throws IOException, DeposedException {
+    Stat stat = new Stat();
+    Pointer now = readAsLeader(stat);
+    byte[] manifest = next.toBytes();
+    String znode = Pointer.manifestZnode(next.epoch());
+    if (now.epoch() == next.epoch()
+        && Arrays.equals(manifest, ZooKeepers.call(() -> curator.getData().forPath(znode)))) {
+      return; // An earlier call, whose outcome was unknown, went through.
+    }
+    if (now.epoch() != next.epoch() - 1) {
+      throw new DeposedException(
+          "epoch %d cannot follow epoch %d".formatted(next.epoch(), now.epoch()));
+    }
+    commitAsLeader(set(new Pointer(now.epoch(), now.oldest(), true), stat.getVersion()));
+    waitOutLeases();
+    commitAsLeader(
+        set(new Pointer(next.epoch(), now.oldest(), false), stat.getVersion() + 1),
+        LatestEpoch.create(znode, manifest));
+  }
+
+  @Override
+  public void retireBefore(long epoch) throws IOException, DeposedException {
+    Stat stat = new Stat();
+    Pointer now = readAsLeader(stat);
+    long target = Math.min(epoch, now.epoch());
+    int version = stat.getVersion();
+    for (long oldest = now.oldest(); oldest < target; ) {
+      List<Op> ops = new ArrayList<>();
+      for (; oldest < target && ops.size() < RETIRE_AT_ONCE; oldest++) {
+        ops.add(Op.delete(Pointer.manifestZnode(oldest), -1));
+      }
+      ops.add(set(new Pointer(now.epoch(), oldest, now.moving()), version++));
+      commitAsLeader(ops.toArray(Op[]::new));
+    }
+  }
+
+  @Override
+  public void requestRefit() throws IOException {
+    latest.read();
+    ZooKeepers.call(() -> curator.setData().forPath(Pointer.REFITS));
+  }
+
+  /** It may lag, which only puts a refit off until the next call. */
+  @Override
+  public long refitRequests() throws IOException {
+    Stat refits = ZooKeepers.call(() -> curator.checkExists().forPath(Pointer.REFITS));
+    return refits == null ? 0 : refits.getVersion();
+  }
+
+  private Pointer readAsLeader(Stat stat) throws IOException, DeposedException {
+    // The transaction also brings this session's voter up to date.
+    commitAsLeader();
+    return Pointer.fromBytes(
+        ZooKeepers.call(() -> curator.getData().storingStatIn(stat).forPath(Pointer.ZNODE)));
+  }
+
+  private static Op set(Pointer pointer, int version) {
+    return Op.setData(Pointer.ZNODE, pointer.toBytes(), version);
+  }
+
+  private static void waitOutLeases() throws IOException {
+    ZooKeepers.call(
+        () -> {
+          Thread.sleep(WAIT_OUT_MILLIS);
+          return null;
+        });
+  }
+
+  private void commitAsLeader(Op... changes) throws IOException, DeposedException {
+    String leader = leaderZnode.orElseThrow(() -> new DeposedException("this process does not lead"));
+    List<Op> ops = new ArrayList<>(List.of(Op.check(leader, -1)));
+    ops.addAll(List.of(changes));
+    try {
+      ZooKeepers.call(() -> curator.getZookeeperClient().getZooKeeper().multi(ops));
+    } catch (IOException e) {
+      if (e.getCause() instanceof KeeperException refusal
+          && refusal.getResults() != null
+          && refusal.getResults().get(0) instanceof OpResult.ErrorResult check
+          && check.getErr() == KeeperException.Code.NONODE.intValue()) {
+        throw new DeposedException("the leader's znode %s is gone".formatted(leader));
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package coref.cluster.voter;
+
+import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
+import coref.cluster.node.StatusPort;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper server that counts towards no quorum until {@link Witnesses} vouch for the leader.
+ *
+ * <p>ZooKeeper assumes that a disk never forgets. An old copy of a disk looks just like a crash, so
+ * every start is treated as one. The election itself is ZooKeeper's. Only its outcome is checked,
+ * since a leader can do nothing until a quorum has connected to it.
+ */
+final class CautiousPeer extends QuorumPeer {
+  /** The operator's way out, when most voters are gone for good. */
+  static final String TRUST_DISK = "trust-disk";
+
+  private static final Logger LOG = LoggerFactory.getLogger(CautiousPeer.class);
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(15);
+  private static final long ASK_AGAIN_MILLIS = 250;
+
+  private final NodeConfig node;
+  private final Secret secret;
+  private final VoterFolder folder;
+  private final long startedNanos = System.nanoTime();
+  private volatile boolean caughtUp;
+
+  /** As of the last election. Null until the disk has been read. */
+  private volatile VoterStatus elected;
+
+  CautiousPeer(NodeConfig node, VoterFolder folder) throws IOException {
+    this.node = node;
+    this.secret = node.secret();
+    this.folder = folder;
+  }
+
+  Optional<VoterStatus> status() {
+    VoterStatus then = elected;
+    if (then == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        then.leader() == getMyId()
+            ? status(term(), getZkDb().getDataTreeLastProcessedZxid(), getMyId())
+            : status(then.term(), then.zxid(), then.leader()));
+  }
+
+  private VoterStatus status(long term, long zxid, long leader) {
+    return new VoterStatus(getMyId(), ensemble(), term, zxid, leader, caughtUp);
+  }
+
+  Ensemble ensemble() {
+    return Ensemble.parse(getQuorumVerifier().toString());
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    super.setZabState(state);
+    if (state == ZabState.BROADCAST) {
+      caughtUp = true;
+      LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
+    }
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        return elect(election);
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private Vote elect(Election election) throws InterruptedException {
+    elected = status(term(), getLastLoggedZxid(), NOBODY);
+    boolean trusted = caughtUp || node.setting(TRUST_DISK).isPresent();
+    if (!trusted) {
+      folder.sync();
+      awaitWitnesses();
+    }
+    Vote vote = election.lookForLeader();
+    if (vote == null || trusted || vouchedFor(vote.getId())) {
+      elected = status(elected.term(), elected.zxid(), vote == null ? NOBODY : vote.getId());
+      return vote;
+    }
+    LOG.warn("Voter {} was elected, but may lack writes: voting again", vote.getId());
+    setPeerState(ServerState.LOOKING);
+    Thread.sleep(ASK_AGAIN_MILLIS);
+    return new Vote(getMyId(), elected.zxid(), elected.term());
+  }
+
+  private void awaitWitnesses() throws InterruptedException {
+    int reported = -1;
+    for (Witnesses heard; !(heard = witnesses(ensemble(), NOBODY)).enough(waitedLong()); ) {
+      if (heard.others().size() != reported) {
+        reported = heard.others().size();
+        LOG.info("Waiting to vote: {} of {} other voters answer", reported, ensemble().size() - 1);
+      }
+      Thread.sleep(ASK_AGAIN_MILLIS);
+    }
+  }
+
+  private boolean vouchedFor(long leaderId) {
+    Ensemble ensemble = ensemble();
+    Witnesses witnesses = witnesses(ensemble, leaderId);
+    // The leader is asked last, so that writes made meanwhile cannot put it behind.
+    Optional<VoterStatus> leader =
+        leaderId == getMyId()
+            ? status()
+            : Optional.ofNullable(ensemble.byId().get(leaderId))
+                .flatMap(at -> StatusPort.ask(at, Port.VOTER_STATUS, secret, VoterStatus.class));
+    return witnesses.enough(waitedLong())
+        && leader
+            .filter(witnesses::noneAheadOf)
+            .filter(it -> node.address().equals(it.ensemble().byId().get(getMyId())))
+            .isPresent();
+  }
+
+  private Witnesses witnesses(Ensemble ensemble, long leader) {
+    return Witnesses.of(ensemble, getMyId(), leader, VoterStatus.askAll(ensemble, secret).values());
+  }
+
+  private boolean waitedLong() {
+    return System.nanoTime() - startedNanos > PATIENCE_NANOS;
+  }
+
+  private long term() {
+    try {
+      return getCurrentEpoch();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package coref.cluster.voter;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.node.Child;
+import coref.cluster.node.Jvm;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.node.StatusPort;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.Logins;
+import coref.cluster.zookeeper.VoterStatus;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.server.command.FourLetterCommands;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The voter's process: a ZooKeeper server, and the {@link Steward} while it leads. */
+public final class VoterMain {
+  /** The heap grows on demand. The most is for ten minutes of manifests of 1,000 shards. */
+  private static final int HEAP_MB = 384;
+
+  private static final Map<String, String> PROPERTIES =
+      Map.ofEntries(
+          Map.entry("authProvider.1", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider"),
+          Map.entry("sessionRequireClientSASLAuth", "true"),
+          // Whoever gets this far knows the secret, and may do everything.
+          Map.entry("skipACL", "yes"),
+          Map.entry("admin.enableServer", "false"),
+          Map.entry("jmx.log4j.disable", "true"),
+          Map.entry("preAllocSize", "4096"),
+          Map.entry("snapCount", "50000"),
+          Map.entry("snapSizeLimitInKb", "65536"),
+          Map.entry("commitLogCount", "500"),
+          Map.entry("maxResponseCacheSize", "16"),
+          Map.entry("maxGetChildrenResponseCacheSize", "16"),
+          // Each hand-over to a pool is a context switch, and there may be one core.
+          Map.entry("nio.numWorkerThreads", "0"),
+          Map.entry("commitProcessor.numWorkerThreads", "0"),
+          Map.entry("cnxTimeout", "2000"),
+          Map.entry("fastleader.maxNotificationInterval", "1000"),
+          Map.entry("leaderConnectDelayDuringRetryMs", "400"));
+
+  private final Logger log = LoggerFactory.getLogger(VoterMain.class);
+  private final NodeConfig node;
+  private final long id;
+  private final VoterFolder folder;
+  private final CautiousPeer peer;
+
+  private VoterMain(NodeConfig node, long id) throws IOException {
+    this.node = node;
+    this.id = id;
+    this.folder = new VoterFolder(node, id);
+    this.peer = new CautiousPeer(node, folder);
+  }
+
+  public static Child child(BooleanSupplier isVoter) {
+    List<String> options = List.of(Jvm.QUICK_COMPILER_ONLY);
+    return new Child(
+        "voter", VoterMain.class, HEAP_MB, options, Map.of(), members -> isVoter.getAsBoolean());
+  }
+
+  public static void main(String[] args) throws Exception {
+    NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
+    Logins.install(node.secret());
+    forgetFourLetterWords();
+    Ensemble known = Ensemble.known(node);
+    new VoterMain(node, known.idOf(node.address()).orElseThrow()).run(known);
+    System.exit(1);
+  }
+
+  /** ZooKeeper answers "srvr" to anyone, whatever its whitelist says. */
+  private static void forgetFourLetterWords() throws ReflectiveOperationException {
+    Field words = FourLetterCommands.class.getDeclaredField("cmd2String");
+    words.setAccessible(true);
+    ((Map<?, ?>) words.get(null)).clear();
+  }
+
+  private void run(Ensemble known) throws Exception {
+    ScheduledExecutorService chores =
+        Executors.newScheduledThreadPool(2, ThreadUtils.newGenericThreadFactory("chores"));
+    Steward steward = new Steward(node, peer);
+    var stewardship = chores.scheduleWithFixedDelay(steward::step, 2, 2, SECONDS);
+    var idCheck = chores.scheduleWithFixedDelay(this::exitIfRenumbered, 2, 2, SECONDS);
+    var purging = chores.scheduleWithFixedDelay(this::purge, 60, 60, SECONDS);
+    QuorumPeerMain server =
+        new QuorumPeerMain() {
+          @Override
+          protected QuorumPeer getQuorumPeer() {
+            return peer;
+          }
+        };
+    try (StatusPort unused =
+        new StatusPort(
+            node.address().socket(Port.VOTER_STATUS),
+            node.secret(),
+            () -> peer.status().orElse(null))) {
+      server.runFromConfig(folder.configure(known));
+    } catch (RuntimeException e) {
+      startAfreshIfSafe(known);
+      throw e;
+    } finally {
+      List.of(stewardship, idCheck, purging).forEach(chore -> chore.cancel(true));
+    }
+  }
+
+  /** Files that ZooKeeper cannot load are of no use while a quorum runs without them. */
+  private void startAfreshIfSafe(Ensemble known) throws IOException {
+    long running =
+        VoterStatus.askAll(known, node.secret()).values().stream()
+            .filter(voter -> voter.caughtUp() && voter.leader() != VoterStatus.NOBODY)
+            .count();
+    if (peer.status().isEmpty() && running >= known.quorum()) {
+      log.error("Cannot load this voter's files. Deleting them, to copy the leader's");
+      folder.delete();
+    }
+  }
+
+  /** The node was replaced as a voter and chosen again, before its supervisor noticed. */
+  private void exitIfRenumbered() {
+    try {
+      if (Ensemble.known(node).idOf(node.address()).filter(now -> now != id).isPresent()) {
+        Runtime.getRuntime().halt(0);
+      }
+    } catch (IOException e) {
+      log.warn("Could not read the list of voters: {}", e.toString());
+    }
+  }
+
+  private void purge() {
+    try {
+      folder.purge();
+    } catch (IOException | RuntimeException e) {
+      log.warn("Could not delete old snapshots: {}", e.toString());
+    }
+  }
+}

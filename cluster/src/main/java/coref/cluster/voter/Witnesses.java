@@ -1,0 +1,48 @@
+package coref.cluster.voter;
+
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The other voters, as heard by one that has just started and cannot vouch for its own disk.
+ *
+ * <p>A write that it once acknowledged is on a quorum, so on {@code quorum - 1} of the others. Any
+ * {@code size - quorum + 1} of the others include one of those. A leader that is behind none of
+ * them therefore has the write, whether or not this voter still does.
+ */
+record Witnesses(Ensemble ensemble, List<VoterStatus> others) {
+
+  /** One that follows another leader is left out: it may hold more than it tells. */
+  static Witnesses of(Ensemble ensemble, long self, long leader, Collection<VoterStatus> heard) {
+    return new Witnesses(
+        ensemble,
+        heard.stream()
+            .filter(voter -> voter.id() != self)
+            .filter(
+                voter ->
+                    leader == VoterStatus.NOBODY
+                        || voter.leader() == VoterStatus.NOBODY
+                        || voter.leader() == leader)
+            .toList());
+  }
+
+  /**
+   * Witnesses that have just started too may have old disks themselves, so then all are awaited.
+   * That is how a cluster is founded, and how it returns from losing power.
+   *
+   * @param waitedLong whether to give up on the absent, so that one dead voter cannot keep the rest
+   *     down. A write is then lost only if all of its copies are: on old disks or absent ones
+   */
+  boolean enough(boolean waitedLong) {
+    int needed = ensemble.size() - ensemble.quorum() + 1;
+    return others.stream().filter(VoterStatus::caughtUp).count() >= needed
+        || others.size() == ensemble.size() - 1
+        || (waitedLong && others.stream().filter(voter -> voter.term() > 0).count() >= needed);
+  }
+
+  boolean noneAheadOf(VoterStatus leader) {
+    return others.stream().allMatch(voter -> VoterStatus.BY_HISTORY.compare(voter, leader) <= 0);
+  }
+}

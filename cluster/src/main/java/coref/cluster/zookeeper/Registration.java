@@ -1,0 +1,154 @@
+package coref.cluster.zookeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.NodeStatus;
+import coref.cluster.node.Port;
+import coref.cluster.node.StatusPort;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.CreateMode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node a live member, and keeps its list of voters fresh. That list comes from ZooKeeper,
+ * or from other supervisors while ZooKeeper is out of reach: the voters may all have changed.
+ */
+public final class Registration implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+  private static final long CHECK_EVERY_MILLIS = 1_000;
+  private static final long GOODBYE_MILLIS = 500;
+
+  private final NodeConfig node;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("register"));
+  private volatile Ensemble ensemble;
+  private volatile CuratorFramework curator;
+  private volatile Membership membership;
+  private volatile boolean joined;
+  private long registeredSession;
+
+  public Registration(NodeConfig node) throws IOException {
+    this.node = node;
+    this.ensemble = Ensemble.known(node);
+  }
+
+  /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
+  public void start() {
+    try {
+      askPeersForVoters();
+    } catch (IOException e) {
+      LOG.warn("Could not save the list of voters: {}", e.toString());
+    }
+    var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_EVERY_MILLIS, MILLISECONDS);
+  }
+
+  public Ensemble ensemble() {
+    return ensemble;
+  }
+
+  public boolean isVoter() {
+    return ensemble.idOf(node.address()).isPresent();
+  }
+
+  public boolean joined() {
+    return joined;
+  }
+
+  public Members members() {
+    return membership == null ? Members.NONE : membership.get();
+  }
+
+  private void check() {
+    boolean before = joined;
+    try {
+      if (curator == null) {
+        curator = ZooKeepers.connect(node);
+        membership = new Membership(curator);
+      }
+      if (curator.getZookeeperClient().isConnected()) {
+        byte[] config = ZooKeepers.call(() -> curator.getConfig().forEnsemble());
+        learn(Ensemble.parse(new String(config, UTF_8)));
+        joined = ZooKeepers.call(this::register);
+      } else {
+        joined = false;
+        askPeersForVoters();
+      }
+    } catch (IOException | RuntimeException e) {
+      joined = false;
+      LOG.warn("Could not check this node's membership: {}", e.toString());
+    }
+    if (joined != before) {
+      LOG.info(joined ? "In touch with the cluster" : "Lost touch with ZooKeeper");
+    }
+  }
+
+  private void askPeersForVoters() throws IOException {
+    Set<Address> peers = new HashSet<>(node.seeds());
+    peers.addAll(ensemble.voters());
+    peers.remove(node.address());
+    for (NodeStatus peer :
+        StatusPort.askAll(peers, Port.SUPERVISOR, node.secret(), NodeStatus.class).values()) {
+      learn(peer.ensemble());
+    }
+  }
+
+  private void learn(Ensemble heard) throws IOException {
+    if (heard.version() > ensemble.version()) {
+      heard.save(node);
+      ensemble = heard;
+      LOG.info("The voters are {}", heard.byId());
+    }
+  }
+
+  private boolean register() throws Exception {
+    long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
+    Optional<Member> listed = membership.get().get(node.id());
+    if (listed.isPresent() && !listed.get().address().equals(node.address())) {
+      if (listed.get().live()) {
+        LOG.error("The node at {} has this id too: choose another --id", listed.get().address());
+        return false;
+      }
+      membership.remove(listed.get());
+    }
+    if (session != registeredSession || listed.filter(Member::live).isEmpty()) {
+      String znode = "/" + Member.znode(node.id(), node.address());
+      ZooKeepers.ensure(curator, Membership.LIVE);
+      var live = curator.checkExists().forPath(Membership.LIVE + znode);
+      if (live == null || live.getEphemeralOwner() != session) {
+        curator.delete().quietly().forPath(Membership.LIVE + znode);
+        curator.create().withMode(CreateMode.EPHEMERAL).forPath(Membership.LIVE + znode);
+      }
+      ZooKeepers.ensure(curator, Membership.MEMBERS + znode);
+      registeredSession = session;
+    }
+    return true;
+  }
+
+  /** Ends the session, unless ZooKeeper keeps it waiting: then the session times out. */
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    if (membership != null) {
+      membership.close();
+      Thread goodbye = new Thread(curator::close, "goodbye");
+      goodbye.setDaemon(true);
+      goodbye.start();
+      try {
+        goodbye.join(GOODBYE_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package coref.cluster.zookeeper;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
+import coref.cluster.node.StatusPort;
+import java.util.Comparator;
+import java.util.Map;
+
+/**
+ * What a voter tells on its {@link StatusPort}.
+ *
+ * @param term what ZooKeeper calls its current epoch; 0 on an empty disk
+ * @param zxid its last transaction. A follower tells the one that it had when it chose its leader
+ * @param leader the id of the voter that it follows, its own if it leads, or {@link #NOBODY}
+ * @param caughtUp whether it has been level with a leader since its process started. If not, its
+ *     disk may be an old copy
+ */
+public record VoterStatus(
+    long id, Ensemble ensemble, long term, long zxid, long leader, boolean caughtUp) {
+  public static final long NOBODY = -1;
+
+  /** The order in which ZooKeeper prefers leaders. */
+  public static final Comparator<VoterStatus> BY_HISTORY =
+      Comparator.comparingLong(VoterStatus::term).thenComparingLong(VoterStatus::zxid);
+
+  /** The voters that answer, under the ids that the ensemble gives them. */
+  public static Map<Address, VoterStatus> askAll(Ensemble ensemble, Secret secret) {
+    Map<Address, VoterStatus> answers =
+        StatusPort.askAll(ensemble.voters(), Port.VOTER_STATUS, secret, VoterStatus.class);
+    answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.byId().get(a.getValue().id())));
+    return answers;
+  }
+
+  public boolean leads() {
+    return caughtUp && leader == id;
+  }
+}
