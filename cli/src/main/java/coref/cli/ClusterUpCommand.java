@@ -4,13 +4,19 @@ import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.Listing;
 import coref.cluster.node.LocalCluster.Plan;
 import coref.cluster.node.NodeConfig;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +29,7 @@ import picocli.CommandLine.Spec;
 final class ClusterUpCommand implements Callable<Integer> {
   private static final int DEFAULT_NODES = 5;
   private static final int NODE_MEMORY_MB = 4096;
+  private static final int PROBE_MILLIS = 5_000;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   @Spec CommandSpec spec;
@@ -55,7 +62,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             new Plan(
                 count,
                 port,
-                options.shardsOr(count),
+                options.shardsFor(count),
                 options.coresOr(1),
                 options.memoryMbOr(NODE_MEMORY_MB),
                 options.lostAfterSeconds(),
@@ -84,6 +91,22 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private static boolean serves(NodeConfig node) {
-    return true;
+    try {
+      var request = (HttpURLConnection) URI.create(node.url() + "/readyz").toURL().openConnection();
+      request.setConnectTimeout(PROBE_MILLIS);
+      request.setReadTimeout(PROBE_MILLIS);
+      if (request instanceof HttpsURLConnection secure) {
+        // The probe stays on this machine and carries no token, so any certificate will do.
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        secure.setSSLSocketFactory(tls.getSocketFactory());
+        secure.setHostnameVerifier((host, session) -> host.equals(node.address().host()));
+      }
+      int status = request.getResponseCode();
+      request.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException | GeneralSecurityException e) {
+      return false;
+    }
   }
 }

@@ -6,6 +6,8 @@ import coref.cluster.node.Child;
 import coref.cluster.node.Node;
 import coref.cluster.node.NodeConfig;
 import coref.model.BadInputException;
+import coref.server.node.DistributorMain;
+import coref.server.node.NodeServer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -58,13 +60,14 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
-    Node.run(node, roles(node));
+    Node.run(node, NodeCommand::roles);
     return 0;
   }
 
   /** What a node runs besides its voter and its bookie. */
   private static List<Child> roles(NodeConfig node) {
-    List<Child> roles = new ArrayList<>();
+    List<Child> roles = new ArrayList<>(NodeServer.children(node));
+    roles.addAll(DistributorMain.children(node));
     return roles;
   }
 
@@ -79,7 +82,7 @@ final class NodeCommand implements Callable<Integer> {
         new Address(host, port),
         seeds.stream().map(Address::parse).toList(),
         secretFile.toAbsolutePath().toString(),
-        options.shardsOr(seeds.size()),
+        options.shardsFor(seeds.size()),
         options.coresOr(Runtime.getRuntime().availableProcessors()),
         options.memoryMbOr((int) (machine.getTotalMemorySize() >> 20)),
         options.lostAfterSeconds(),

@@ -7,12 +7,15 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code node} and {@code cluster up} share. */
 final class NodeOptions {
+  /** Several, so that a lost node's work is spread, and the cluster has room to grow. */
+  private static final int SHARDS_PER_NODE = 4;
+
   @Option(
       names = "--shards",
       paramLabel = "N",
       description =
           "Shards of a new cluster; it keeps them for life. Give as many as the cores that it is to"
-              + " grow to. Default: one for each founding node.")
+              + " grow to. Default: four for each seed or local node.")
   Integer shards;
 
   @Option(
@@ -21,10 +24,7 @@ final class NodeOptions {
       description = "How long a node may be away before it is replaced. Default: ${DEFAULT-VALUE}.")
   int lostAfterSeconds = 30;
 
-  @Option(
-      names = "--cores",
-      paramLabel = "N",
-      description = "Cores that a node uses.")
+  @Option(names = "--cores", paramLabel = "N", description = "Cores that a node uses.")
   Integer cores;
 
   @Option(
@@ -39,8 +39,8 @@ final class NodeOptions {
       description = "A further setting: see docs/deploy.md.")
   Map<String, String> settings = new HashMap<>();
 
-  int shardsOr(int fallback) {
-    return positive("--shards", shards, fallback);
+  int shardsFor(int foundingNodes) {
+    return positive("--shards", shards, SHARDS_PER_NODE * foundingNodes);
   }
 
   int coresOr(int fallback) {

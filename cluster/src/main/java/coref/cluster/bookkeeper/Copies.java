@@ -1,6 +1,5 @@
 package coref.cluster.bookkeeper;
 
-import org.apache.bookkeeper.proto.checksum.DigestManager;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +24,7 @@ import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,7 +183,10 @@ final class Copies implements Runnable {
       if (bookie.server().getBookie().isReadOnly()) {
         throw new IOException("this bookie takes no entries now");
       }
-      bookie.storage().setMasterKey(id, ZooKeepers.call(() -> DigestManager.generateMasterKey(ledger.getPassword())));
+      bookie
+          .storage()
+          .setMasterKey(
+              id, ZooKeepers.call(() -> DigestManager.generateMasterKey(ledger.getPassword())));
       EntryCopier.Batch batch = copier.newBatch(id, ledger);
       for (int from = 0; from < missing.size(); from += COPY_AT_ONCE) {
         Ledgers.await(
@@ -198,11 +201,9 @@ final class Copies implements Runnable {
 
   /** Returns whether none of this bookie's ledgers counts on a leaving bookie any more. */
   private boolean rebuild(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
-    List<Long> held = new ArrayList<>();
-    bookie.storage().getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(held::add);
     boolean done = true;
     int rebuilt = 0;
-    for (LedgerMetadata ledger : census.describe(held)) {
+    for (LedgerMetadata ledger : census.describe(bookie.ledgers())) {
       Set<BookieId> holders = Census.bookiesOf(ledger);
       known.addAll(holders);
       Set<BookieId> replaced = new HashSet<>(holders);
@@ -211,7 +212,8 @@ final class Copies implements Runnable {
         continue;
       }
       done = false;
-      if (inChargeOf(ledger, up) && up.stream().filter(b -> !leaving.contains(b)).count() >= NodeConfig.COPIES) {
+      if (inChargeOf(ledger, up)
+          && up.stream().filter(b -> !leaving.contains(b)).count() >= NodeConfig.COPIES) {
         rebuilt += rebuild(ledger, replaced) ? 1 : 0;
       }
     }
@@ -236,7 +238,10 @@ final class Copies implements Runnable {
           && ZooKeepers.call(
               () -> {
                 admin.recoverBookieData(
-                    ledger.getLedgerId(), replaced, /* dryrun= */ false, /* skipOpenLedgers= */ true);
+                    ledger.getLedgerId(),
+                    replaced,
+                    /* dryrun= */ false,
+                    /* skipOpenLedgers= */ true);
                 return true;
               });
     } catch (IOException e) {

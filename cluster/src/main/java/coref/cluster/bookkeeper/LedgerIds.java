@@ -4,8 +4,8 @@ import java.security.SecureRandom;
 
 /**
  * A ledger's id says what it holds, so one listing tells every blob's epoch, and making an id takes
- * no request. A stream has bit 62 set. A blob has its epoch above 32 random bits. BookKeeper refuses
- * to create a ledger whose id is taken.
+ * no request. A stream has bit 62 set. A blob has its epoch above 32 random bits. BookKeeper
+ * refuses to create a ledger whose id is taken.
  */
 public final class LedgerIds {
   private static final long STREAM = 1L << 62;

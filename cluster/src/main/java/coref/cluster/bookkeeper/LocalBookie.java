@@ -11,6 +11,7 @@ import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
@@ -30,11 +31,18 @@ import org.apache.bookkeeper.util.DiskChecker;
  * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
  * that check, and an empty one is welcome, since {@link Copies} refills both.
  */
-record LocalBookie(BookieServer server, LedgerStorage storage) {
+record LocalBookie(BookieServer server, DbLedgerStorage storage) {
   private static final long MB = 1 << 20;
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
   private static final long RESERVE_BYTES = 256 * MB;
+
+  /** The ledgers that it has any entry of. */
+  List<Long> ledgers() throws IOException {
+    List<Long> ids = new ArrayList<>();
+    storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ids::add);
+    return ids;
+  }
 
   static BookieId id(Address node) {
     return BookieId.parse(node.hostAndPort(Port.BOOKIE));
@@ -56,7 +64,8 @@ record LocalBookie(BookieServer server, LedgerStorage storage) {
         () -> {
           var allocator = BookieResources.createAllocator(settings);
           DiskChecker disk = BookieResources.createDiskChecker(settings);
-          LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, INSTANCE);
+          LedgerDirsManager dirs =
+              BookieResources.createLedgerDirsManager(settings, disk, INSTANCE);
           LedgerStorage storage =
               BookieResources.createLedgerStorage(
                   settings, ledgers.client().getLedgerManager(), dirs, dirs, INSTANCE, allocator);
@@ -75,7 +84,7 @@ record LocalBookie(BookieServer server, LedgerStorage storage) {
               new BookieServer(
                   settings, bookie, INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
           server.start();
-          return new LocalBookie(server, storage);
+          return new LocalBookie(server, (DbLedgerStorage) storage);
         });
   }
 

@@ -28,7 +28,9 @@ final class FreePorts {
           first.orElse(
               ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST) / Port.BLOCK * Port.BLOCK);
       List<Address> blocks =
-          IntStream.range(0, nodes).mapToObj(n -> new Address(HOST, from + n * Port.BLOCK)).toList();
+          IntStream.range(0, nodes)
+              .mapToObj(n -> new Address(HOST, from + n * Port.BLOCK))
+              .toList();
       var busy = IntStream.range(from, from + nodes * Port.BLOCK).filter(p -> !free(p)).findFirst();
       if (busy.isEmpty() && blocks.stream().noneMatch(taken::contains)) {
         return blocks;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.sun.jna.Function;
+import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import coref.cluster.bookkeeper.BookieMain;
 import coref.cluster.voter.VoterMain;
@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -44,8 +45,12 @@ public final class Node {
     roles.forEach(role -> children.add(new ChildProcess(config, role)));
   }
 
-  /** Runs a voter if need be, a bookie and the given roles, until this JVM is told to end. */
-  public static void run(NodeConfig config, List<Child> roles)
+  /**
+   * Runs a voter if need be, a bookie and the given roles, until this JVM is told to end.
+   *
+   * @param roles called once logging is set up: their classes have loggers
+   */
+  public static void run(NodeConfig config, Function<NodeConfig, List<Child>> roles)
       throws IOException, InterruptedException {
     Secret secret = config.secret();
     Files.createDirectories(Path.of(config.dir()));
@@ -60,7 +65,7 @@ public final class Node {
       Jvm.logLikeChild(config, "node");
       leadProcessGroup();
       config.save();
-      Node node = new Node(config, roles);
+      Node node = new Node(config, roles.apply(config));
       try (StatusPort unused =
           new StatusPort(config.address().socket(Port.SUPERVISOR), secret, node::status)) {
         node.supervise();
@@ -71,7 +76,9 @@ public final class Node {
   /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */
   private static void leadProcessGroup() {
     try {
-      Function.getFunction(Platform.C_LIBRARY_NAME, "setsid").invokeInt(new Object[0]);
+      NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
+          .getFunction("setsid")
+          .invokeInt(new Object[0]);
     } catch (LinkageError e) {
       LoggerFactory.getLogger(Node.class).warn("Cannot lead a process group: {}", e.toString());
     }

@@ -85,7 +85,8 @@ public record NodeConfig(
 
   /** Where clients reach this node. */
   public String url() {
-    return (setting("tls-cert").isPresent() ? "https://" : "http://") + address.hostAndPort(Port.HTTP);
+    return (setting("tls-cert").isPresent() ? "https://" : "http://")
+        + address.hostAndPort(Port.HTTP);
   }
 
   public Secret secret() throws IOException {

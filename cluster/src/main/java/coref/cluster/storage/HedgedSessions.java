@@ -73,7 +73,8 @@ final class HedgedSessions implements AutoCloseable {
 
   static CompletableFuture<Code> commit(ZooKeeper session, Op... ops) {
     CompletableFuture<Code> result = new CompletableFuture<>();
-    session.multi(List.of(ops), (code, path, context, all) -> result.complete(Code.get(code)), null);
+    session.multi(
+        List.of(ops), (code, path, context, all) -> result.complete(Code.get(code)), null);
     return result;
   }
 

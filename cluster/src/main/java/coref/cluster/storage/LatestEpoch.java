@@ -27,9 +27,9 @@ import org.apache.zookeeper.ZooKeeper;
  * Reads the epoch pointer linearizably, and mostly for free.
  *
  * <p>A <em>round</em> is a transaction, which a quorum must log, followed by a read on the same
- * session. It sees all that was published before it began, which a read after {@code sync} need not.
- * A round that finds the pointer not moving is also a <em>lease</em>: the distributor announces an
- * epoch and waits {@link #LEASE} before it publishes. Only the rates of clocks matter.
+ * session. It sees all that was published before it began, which a read after {@code sync} need
+ * not. A round that finds the pointer not moving is also a <em>lease</em>: the distributor
+ * announces an epoch and waits {@link #LEASE} before it publishes. Only the rates of clocks matter.
  */
 final class LatestEpoch implements AutoCloseable {
   static final Duration LEASE = Duration.ofMillis(300);

@@ -121,8 +121,7 @@ final class LedgerAppender implements IngestLog.Appender {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not append to the log: {}", e.toString());
       endStream();
-      IOException failure =
-          new IOException("Could not write to three nodes: " + e.getMessage(), e);
+      IOException failure = new IOException("Could not write to three nodes: " + e.getMessage(), e);
       group.forEach(append -> append.done().completeExceptionally(failure));
       // Those behind would each wait as long, and their clients are better off elsewhere.
       failWaiting(failure);

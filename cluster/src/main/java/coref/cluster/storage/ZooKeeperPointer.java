@@ -130,7 +130,8 @@ final class ZooKeeperPointer implements EpochPointer {
   }
 
   private void commitAsLeader(Op... changes) throws IOException, DeposedException {
-    String leader = leaderZnode.orElseThrow(() -> new DeposedException("this process does not lead"));
+    String leader =
+        leaderZnode.orElseThrow(() -> new DeposedException("this process does not lead"));
     List<Op> ops = new ArrayList<>(List.of(Op.check(leader, -1)));
     ops.addAll(List.of(changes));
     try {

@@ -32,7 +32,8 @@ public final class VoterMain {
 
   private static final Map<String, String> PROPERTIES =
       Map.ofEntries(
-          Map.entry("authProvider.1", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider"),
+          Map.entry(
+              "authProvider.1", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider"),
           Map.entry("sessionRequireClientSASLAuth", "true"),
           // Whoever gets this far knows the secret, and may do everything.
           Map.entry("skipACL", "yes"),
