@@ -1,0 +1,47 @@
+package coref.inference.hierarchy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.rows.Ids;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class LineageTest {
+  @Test
+  void theLargestPartOfASplitKeepsTheId() {
+    StoredEntity old = new StoredEntity(7, true, parts(7, 5, 0));
+    Lineage lineage = new Lineage(List.of(old), List.of(parts(7, 2, 0), parts(7, 3, 0)));
+    assertThat(lineage.forebear(0)).isNull();
+    assertThat(lineage.forebear(1)).isSameAs(old);
+    assertThat(lineage.retired()).isEmpty();
+  }
+
+  @Test
+  void aMergeCountsTheMentionsThatUsersHaveSeen() {
+    StoredEntity grown = new StoredEntity(1, true, join(parts(1, 2, 0), parts(1, 9, 1)));
+    StoredEntity known = new StoredEntity(2, true, parts(2, 3, 0));
+    StoredEntity unseen = new StoredEntity(3, false, parts(3, 20, 0));
+    List<Part> all = join(join(grown.parts(), known.parts()), unseen.parts());
+    Lineage lineage = new Lineage(List.of(grown, known, unseen), List.of(all));
+    assertThat(lineage.forebear(0)).isSameAs(known);
+    assertThat(lineage.retired())
+        .containsExactly(new Lineage.Retired(grown, 2), new Lineage.Retired(unseen, 2));
+  }
+
+  @Test
+  void anIdWithNoMentionsLeftHasNoSuccessor() {
+    StoredEntity emptied = new StoredEntity(4, true, parts(4, 1, 0));
+    assertThat(new Lineage(List.of(emptied), List.of()).retired())
+        .containsExactly(new Lineage.Retired(emptied, Ids.NONE));
+  }
+
+  private static List<Part> parts(long entity, int count, int fresh) {
+    return Collections.nCopies(count, new Part(entity, 0, List.of(), null, new long[0], fresh));
+  }
+
+  private static List<Part> join(List<Part> some, List<Part> others) {
+    return Stream.concat(some.stream(), others.stream()).toList();
+  }
+}

@@ -1,0 +1,90 @@
+package coref.inference.rounds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.People;
+import coref.inference.batch.Resolver;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Members;
+import coref.inference.rows.Resolution;
+import coref.inference.stage.Sharding;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks everything that is stored against everything else, and against the raw mentions. */
+final class Audit {
+  private Audit() {}
+
+  /** Returns each mention's entity. */
+  static Map<String, Long> of(Resolver resolver, Map<String, Mention> expected) {
+    Resolution resolution = resolver.resolution();
+    Map<String, Long> entityOf = new HashMap<>();
+    Map<Long, Set<Long>> holders = new HashMap<>();
+    List<Long> scores = new ArrayList<>();
+    resolver.forEachEntity(
+        (handles, entity) -> {
+          List<Mention> mentions =
+              Arrays.stream(handles).mapToObj(handle -> resolver.at(handle).mention(handle)).toList();
+          for (Mention mention : mentions) {
+            assertThat(mention).isEqualTo(expected.get(mention.id()));
+            assertThat(mention.type()).isEqualTo(mentions.get(0).type());
+            assertThat(entityOf.put(mention.id(), entity)).as("a second entity").isNull();
+          }
+          scores.add(People.score(resolver.model(), mentions));
+          checkAssignments(entity, resolver);
+          Lookup home = resolver.at(entity);
+          byte[] row = home.rows().get(home.tables().entities(), entity);
+          for (long key : StoredEntity.fromRow(entity, row, resolver.model(), 0).keys()) {
+            holders.computeIfAbsent(Sharding.key(key), absent -> new HashSet<>()).add(entity);
+          }
+        });
+    assertThat(entityOf).hasSameSizeAs(expected);
+    assertThat(resolution.mentions()).isEqualTo(expected.size());
+    assertThat(resolution.entities()).isEqualTo(scores.size());
+    assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
+    holders.forEach((key, entities) -> checkBlock(key, entities, resolver));
+    return entityOf;
+  }
+
+  /** The entity that an id leads to. */
+  static long follow(long id, Resolver resolver) {
+    while (resolver.at(id).members(id) == null) {
+      id = resolver.at(id).successor(id);
+      assertThat(id).as("a retired id's successor").isNotEqualTo(Ids.NONE);
+    }
+    return id;
+  }
+
+  private static void checkAssignments(long entity, Resolver resolver) {
+    Members members = resolver.at(entity).members(entity);
+    assertThat(resolver.at(entity).successor(entity)).isEqualTo(Ids.NONE);
+    checkAssignments(members.handles(), new Assignment(entity, Ids.NONE), resolver);
+    for (Members.Page page : members.pages()) {
+      long[] handles = resolver.at(page.id()).page(page.id());
+      assertThat(handles).hasSize(page.size());
+      checkAssignments(handles, new Assignment(entity, page.id()), resolver);
+    }
+  }
+
+  private static void checkAssignments(long[] handles, Assignment expected, Resolver resolver) {
+    for (long handle : handles) {
+      assertThat(resolver.at(handle).assignment(handle)).isEqualTo(expected);
+    }
+  }
+
+  private static void checkBlock(long key, Set<Long> entities, Resolver resolver) {
+    Lookup index = resolver.at(key);
+    Block block = Block.of(index.rows().get(index.tables().keys(), key), List.of());
+    assertThat(block.holders()).isEqualTo(entities.size());
+    assertThat(block.listed()).allMatch(posting -> entities.contains(posting.entity()));
+  }
+}

@@ -1,0 +1,228 @@
+package coref.inference.rounds;
+
+import static coref.inference.People.MODEL;
+import static coref.inference.People.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.People;
+import coref.inference.batch.Resolver;
+import coref.inference.rounds.Settings.Placement;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.sampler.Tactics;
+import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class DistributorTest {
+  private final long seed = People.seed();
+  private final People people = new People(seed);
+  private final Random random = new Random(seed);
+  private final Map<String, Mention> corpus = new HashMap<>();
+
+  @Test
+  void everyEpochIsWholeAndExactThroughRevisionsAndASlicedRefit() {
+    // Two rounds an epoch leave work to carry over, and small slices make a refit last.
+    Settings settings = new Settings(seed, Tactics.STANDARD, Placement.EDGES, 2, 700);
+    try (Resolver resolver = new Resolver(5, 2, settings, null)) {
+      resolver.advance(send(people.mentions("base", 11_000, 2500)), false);
+      String firstModel = resolver.resolution().model().version();
+      Set<Long> ids = new HashSet<>(Audit.of(resolver, corpus).values());
+      Set<Phase> phases = new HashSet<>();
+      for (int day = 0; day < 10; day++) {
+        List<Mention> sent = new ArrayList<>();
+        if (day != 2) { // The pause lets the fit end.
+          sent.addAll(people.mentions("day" + day + "-", 300, 2500));
+          sent.addAll(revisions(60));
+        }
+        Resolution resolution = resolver.advance(send(sent), day == 1);
+        if (resolution.refit() != null) {
+          phases.add(resolution.refit().phase());
+        }
+        ids.addAll(Audit.of(resolver, corpus).values());
+        ids.forEach(id -> Audit.follow(id, resolver));
+      }
+      assertThat(phases).contains(Phase.RESCORING, Phase.REVIEWING);
+      assertThat(resolver.resolution().model().version()).isNotEqualTo(firstModel);
+      assertThat(resolver.resolve(source(List.of())).settled()).isTrue();
+      Audit.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aCorpusThatGrowsFromNothingIsRefittedAsItGrows() {
+    try (Resolver resolver = new Resolver(3, 2, Settings.STANDARD, null)) {
+      assertThat(resolver.resolve(source(List.of()))).isEqualTo(Resolution.EMPTY);
+      for (int size : new int[] {1, 2, 30, 1500}) {
+        List<Mention> sent = new ArrayList<>(revisions(corpus.size() / 2));
+        sent.addAll(people.mentions("of" + size + "-", size, 300));
+        Resolution resolution = resolver.resolve(send(sent));
+        assertThat(resolution.model().corpusSize()).isEqualTo(corpus.size());
+        Audit.of(resolver, corpus);
+      }
+    }
+  }
+
+  @Test
+  void theAnswerIsTheSameOnAnyNumberOfThreadsAndInAnyOrder() {
+    List<Mention> mentions = new ArrayList<>(people.mentions("m", 4000, 900));
+    send(mentions);
+    List<Map<String, Long>> answers = new ArrayList<>();
+    for (int threads : new int[] {1, 7}) {
+      Collections.shuffle(mentions, random);
+      try (Resolver resolver = new Resolver(16, threads, Settings.STANDARD, null)) {
+        resolver.resolve(source(mentions));
+        answers.add(Audit.of(resolver, corpus));
+      }
+    }
+    assertThat(answers.get(0)).isEqualTo(answers.get(1));
+  }
+
+  @Test
+  void aThousandShardsReachTheScoreOfOneWorkerThatOwnsEverything() {
+    Source source = send(people.mentions("m", 4000, 900));
+    Settings together = new Settings(0, Tactics.STANDARD, Placement.RANDOM, 0, 1);
+    try (Resolver one = new Resolver(1, 1, together, MODEL);
+        Resolver many = new Resolver(1000, 2, Settings.STANDARD, MODEL)) {
+      assertThat(many.resolve(source).score()).isGreaterThan(one.resolve(source).score() * 99 / 100);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Placement.class)
+  void noEntityHasTwoOwnersInARound(Placement placement) {
+    AtomicInteger visits = new AtomicInteger();
+    try (LocalWorkers local = new LocalWorkers(8, 2)) {
+      Workers watched =
+          new Workers() {
+            @Override
+            public Sharding sharding() {
+              return local.sharding();
+            }
+
+            @Override
+            public Tally run(Stage stage) {
+              Set<Long> owned = ConcurrentHashMap.newKeySet();
+              return local.run(
+                  (shard, mail, tally) -> {
+                    Visit.receive(mail)
+                        .drain(
+                            (host, group) -> {
+                              visits.addAndGet(group.size());
+                              assertThat(group).allMatch(visit -> owned.add(visit.entity()));
+                            });
+                    stage.run(shard, mail, tally);
+                  });
+            }
+          };
+      Settings settings = new Settings(seed, Tactics.STANDARD, placement, 4, 1);
+      new Distributor(new MemoryModels(), settings, MODEL)
+          .advance(watched, Resolution.EMPTY, source(people.mentions("m", 3000, 500)), false);
+    }
+    assertThat(visits.get()).isGreaterThan(100);
+  }
+
+  @Test
+  void aHotNameIsDividedAndItsGiantPutTogetherFromSummaries() {
+    List<Mention> giant = IntStream.range(0, 12_000).mapToObj(i -> people.mention("g" + i, 0, 0)).toList();
+    try (Resolver resolver = new Resolver(16, 2, Settings.STANDARD, MODEL)) {
+      resolver.resolve(send(giant));
+      long entity = Audit.of(resolver, corpus).get("g0");
+      long[] largest = {0};
+      resolver.forEachEntity((handles, id) -> largest[0] = Math.max(largest[0], handles.length));
+      assertThat(largest[0]).isGreaterThan(11_500);
+
+      long work = resolver.totals().get(Counts.WORK);
+      resolver.resolve(send(List.of(people.mention("one more", 0, 0))));
+      assertThat(resolver.totals().get(Counts.WORK) - work).isLessThan(500);
+      assertThat(Audit.of(resolver, corpus)).containsEntry("g0", entity);
+    }
+  }
+
+  @Test
+  void newEvidenceJoinsOldEntitiesAndTheLargerKeepsItsId() {
+    Map<String, String> first = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+    Map<String, String> second = Map.of("address", "17 polwicksen Road", "city", "dorgan");
+    Map<String, String> both = new HashMap<>(first);
+    both.putAll(second);
+    try (Resolver resolver = new Resolver(8, 2, Settings.STANDARD, MODEL)) {
+      List<Mention> old = new ArrayList<>();
+      List.of("a1", "a2", "a3").forEach(id -> old.add(person(id, "Maria Okafor", first)));
+      List.of("b1", "b2").forEach(id -> old.add(person(id, "M. Okafo", second)));
+      resolver.resolve(send(old));
+      Map<String, Long> before = Audit.of(resolver, corpus);
+      assertThat(new HashSet<>(before.values())).hasSize(2);
+
+      resolver.resolve(
+          send(List.of(person("c1", "M. Okafo", both), person("c2", "Maria Okafor", both))));
+      assertThat(Audit.of(resolver, corpus).values()).containsOnly(before.get("a1"));
+      assertThat(Audit.follow(before.get("b1"), resolver)).isEqualTo(before.get("a1"));
+    }
+  }
+
+  @Test
+  void revisionsAndConflictsEndTheSameInAnyOrderAndNothingIsDropped() {
+    List<Mention> bodies = new ArrayList<>();
+    for (int revision = 0; revision < 2; revision++) {
+      for (String name : List.of("Ann", "Bob", "Cy")) {
+        bodies.add(new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of()));
+      }
+    }
+    List<Mention> sent = new ArrayList<>(bodies);
+    sent.addAll(bodies);
+    for (int order = 0; order < 20; order++) {
+      Collections.shuffle(sent, random);
+      try (Resolver resolver = new Resolver(2, 1, Settings.STANDARD, MODEL)) {
+        for (int from = 0; from < sent.size(); from += 3) {
+          resolver.resolve(source(sent.subList(from, from + 3)));
+        }
+        Lookup lookup = resolver.at(Lookup.keyOf("x"));
+        assertThat(lookup.mention(lookup.handleOf("x"))).isEqualTo(bodies.get(3));
+        assertThat(resolver.resolution().conflicts()).isEqualTo(4);
+        assertThat(resolver.conflicts())
+            .containsExactlyInAnyOrder(bodies.get(1), bodies.get(2), bodies.get(4), bodies.get(5));
+      }
+    }
+  }
+
+  private static Mention person(String id, String name, Map<String, String> attrs) {
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  /** Known mentions that now name someone else, and now and then a company. */
+  private List<Mention> revisions(int count) {
+    List<Mention> known = new ArrayList<>(corpus.values());
+    Collections.shuffle(known, random);
+    List<Mention> revised = new ArrayList<>();
+    for (Mention old : known.subList(0, count)) {
+      Mention next = people.mention(old.id(), random.nextInt(50), old.revision() + 1);
+      Mention.Type type = random.nextInt(8) == 0 ? Mention.Type.COMPANY : next.type();
+      revised.add(
+          new Mention(next.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of()));
+    }
+    return revised;
+  }
+
+  private Source send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return source(mentions);
+  }
+}

@@ -1,0 +1,166 @@
+package coref.inference.sampler;
+
+import static coref.inference.People.MODEL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.People;
+import coref.inference.hierarchy.Part;
+import coref.model.Mention;
+import coref.model.Model;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SamplerTest {
+  /** Two namesakes, and mentions that could be either. Every two share the key of the name. */
+  private static final List<Mention> HANDFUL =
+      List.of(
+          maria(Map.of("birth_date", "1971-04-09", "address", "4 kafor Road")),
+          maria(Map.of("birth_date", "1971-04-09")),
+          maria(Map.of("address", "4 kafor Road", "city", "milton")),
+          maria(Map.of("birth_date", "1988-11-23", "city", "milton")),
+          maria(Map.of("birth_date", "1988-11-23", "identifier", "55310277")),
+          maria(Map.of()));
+
+  @Test
+  void everyMoveChangesTheScoreByItsDelta() {
+    long seed = People.seed();
+    List<Mention> mentions = new People(seed).mentions("m", 150, 25);
+    OwnedEntities entities = singletons(mentions);
+    Sampler sampler = new Sampler(entities, new Tactics(true, true, 20, 40), seed, new Effort());
+    Set<Move.Kind> made = EnumSet.noneOf(Move.Kind.class);
+    sampler.observe(
+        (move, gained) -> {
+          made.add(move.kind);
+          assertThat(gained)
+              .as("after the %s of %s", move.kind, move.parts)
+              .isEqualTo(score(entities.partition(), mentions))
+              .isEqualTo(entities.score());
+        });
+    sampler.anneal();
+    sampler.settle();
+    assertThat(made).containsExactlyInAnyOrder(Move.Kind.values());
+  }
+
+  @Test
+  void theGreedyFinishPartsAnEntityThatSwallowedOthers() {
+    long seed = People.seed();
+    People people = new People(seed);
+    List<Mention> mentions =
+        IntStream.range(0, 120).mapToObj(i -> people.mention("m" + i, i % 6, 0)).toList();
+    List<Part> all = singletons(mentions).entities().stream().flatMap(List::stream).toList();
+    OwnedEntities entities = new OwnedEntities(MODEL, List.of(all));
+    long before = entities.score();
+    Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+    sampler.observe(
+        (move, gained) -> {
+          assertThat(move.delta).isPositive();
+          assertThat(before + gained).isEqualTo(score(entities.partition(), mentions));
+        });
+    sampler.reconsiderAll();
+    sampler.settle();
+    assertThat(entities.partition().stream().filter(entity -> entity.length >= 10)).hasSize(6);
+  }
+
+  /** The distance is about 0.01 by chance alone; dropping any one proposal ratio triples it. */
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 10})
+  void visitsPartitionsAtTheirExactProbabilities(double temperature) {
+    Map<String, Double> exact = new HashMap<>();
+    for (List<int[]> partition : partitions(HANDFUL.size())) {
+      exact.put(name(partition), Math.exp(score(partition, HANDFUL) / (Model.NAT * temperature)));
+    }
+    double total = exact.values().stream().mapToDouble(weight -> weight).sum();
+
+    int sweeps = 400_000;
+    OwnedEntities entities = singletons(HANDFUL);
+    Sampler sampler = new Sampler(entities, Tactics.STANDARD, People.seed(), new Effort());
+    Map<String, Integer> visits = new HashMap<>();
+    for (int sweep = 0; sweep < sweeps; sweep++) {
+      sampler.sweep(temperature);
+      visits.merge(name(entities.partition()), 1, Integer::sum);
+    }
+
+    double distance = 0;
+    for (String partition : exact.keySet()) {
+      double seen = visits.getOrDefault(partition, 0) / (double) sweeps;
+      distance += Math.abs(seen - exact.get(partition) / total) / 2;
+    }
+    System.out.println("distance " + distance);
+    assertThat(Collections.max(exact.values()) / total).as("a spread-out target").isLessThan(0.5);
+    assertThat(distance).isLessThan(0.015);
+  }
+
+  @Test
+  void findsTheBestPartitionThatEnumerationFinds() {
+    long best = partitions(HANDFUL.size()).stream().mapToLong(p -> score(p, HANDFUL)).max().orElseThrow();
+    for (long seed = 0; seed < 50; seed++) {
+      OwnedEntities entities = singletons(HANDFUL);
+      Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+      sampler.anneal();
+      sampler.settle();
+      assertThat(entities.score()).as("seed %d", seed).isEqualTo(best);
+    }
+  }
+
+  @Test
+  void workGrowsInProportionToOneEntitysSize() {
+    assertThat(workOnOneEntity(16_000)).isLessThan(2 * 16 * workOnOneEntity(1_000));
+  }
+
+  private static long workOnOneEntity(int size) {
+    People people = new People(size);
+    Effort effort = new Effort();
+    List<Mention> mentions = IntStream.range(0, size).mapToObj(i -> people.mention("m" + i, 0, 0)).toList();
+    Sampler sampler = new Sampler(singletons(mentions), Tactics.STANDARD, 0, effort);
+    sampler.anneal();
+    sampler.settle();
+    return effort.work();
+  }
+
+  private static Mention maria(Map<String, String> attrs) {
+    return new Mention("m", null, Mention.Type.PERSON, "Maria Kafor", attrs, null);
+  }
+
+  private static OwnedEntities singletons(List<Mention> mentions) {
+    List<List<Part>> entities = new ArrayList<>();
+    mentions.forEach(m -> entities.add(List.of(Part.arrival(entities.size(), MODEL.summarize(m)))));
+    return new OwnedEntities(MODEL, entities);
+  }
+
+  private static long score(List<int[]> partition, List<Mention> mentions) {
+    return partition.stream()
+        .mapToLong(entity -> People.score(MODEL, Arrays.stream(entity).mapToObj(mentions::get).toList()))
+        .sum();
+  }
+
+  private static String name(List<int[]> partition) {
+    return Arrays.deepToString(partition.toArray());
+  }
+
+  /** Every partition of the numbers below {@code size}, in the order of its entities' first parts. */
+  private static List<List<int[]>> partitions(int size) {
+    if (size == 0) {
+      return List.of(List.of());
+    }
+    List<List<int[]>> all = new ArrayList<>();
+    for (List<int[]> smaller : partitions(size - 1)) {
+      for (int joins = 0; joins <= smaller.size(); joins++) {
+        List<int[]> partition = new ArrayList<>(smaller);
+        int[] entity = joins == smaller.size() ? new int[0] : partition.remove(joins);
+        partition.add(joins, IntStream.concat(Arrays.stream(entity), IntStream.of(size - 1)).toArray());
+        all.add(partition);
+      }
+    }
+    return all;
+  }
+}
