@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       ResolveCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      AblateCommand.class,
       EvaluateCommand.class,
       VerifyCommand.class,
       ServeCommand.class,
