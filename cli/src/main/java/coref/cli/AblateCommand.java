@@ -34,7 +34,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "ablate",
-    description = "Score and F1 after each round, for the search and the paper's baselines, as CSV.")
+    description =
+        "Score and F1 after each round, for the search and the paper's baselines, as CSV.")
 final class AblateCommand implements Runnable {
   private static final double[] TEMPERATURES = {0.125, 0.25, 0.5, 1, 2, 4, 8, 16};
 
@@ -46,7 +47,10 @@ final class AblateCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "TRUTH.tsv", description = "Each mention's true entity.")
   Path truthFile;
 
-  @Option(names = "--baselines", split = ",", description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  @Option(
+      names = "--baselines",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   List<Baseline> baselines = List.of(Baseline.values());
 
   @Option(names = "--shards", description = "Default: ${DEFAULT-VALUE}.")
@@ -75,20 +79,25 @@ final class AblateCommand implements Runnable {
     if (acceptance) {
       printAcceptance(model, out);
     } else {
-      out.println("baseline,round,cpu_s,proposals,accepted,moved_mentions,score,precision,recall,f1");
+      out.println(
+          "baseline,round,cpu_s,proposals,accepted,moved_mentions,score,precision,recall,f1");
       baselines.forEach(baseline -> printRounds(baseline, model, truth, out));
     }
     out.flush();
   }
 
-  private void printRounds(Baseline baseline, Model model, Map<String, Long> truth, PrintWriter out) {
-    try (Resolver resolver = new Resolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
+  private void printRounds(
+      Baseline baseline, Model model, Map<String, Long> truth, PrintWriter out) {
+    try (Resolver resolver =
+        new Resolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
       double spent = 0;
       boolean settled = false;
       for (int round = 1; spent < seconds && !settled; round++) {
         double start = cpuSeconds();
         Resolution resolution =
-            round == 1 ? resolver.advance(new FileSource(List.of(file)), false) : resolver.advance();
+            round == 1
+                ? resolver.advance(new FileSource(List.of(file)), false)
+                : resolver.advance();
         spent += cpuSeconds() - start;
         settled = baseline.settles() && resolution.settled();
         Tally totals = resolver.totals();

@@ -61,7 +61,8 @@ final class ResolveCommandTest {
     JsonNode json = new ObjectMapper().readTree(report.toFile());
     assertThat(json.fieldNames())
         .toIterable()
-        .contains("entities", "score", "rounds", "proposals", "accepted", "moved_mentions", "suspects");
+        .contains(
+            "entities", "score", "rounds", "proposals", "accepted", "moved_mentions", "suspects");
     assertThat(json.get("mentions").asLong()).isOne();
     assertThat(json.at("/conflicts/0/name").asText()).isEqualTo("Bob Lee");
   }
@@ -70,7 +71,8 @@ final class ResolveCommandTest {
     return Stream.of(
         Arguments.of("", ":1: the file is empty"),
         Arguments.of(GOOD.repeat(500) + "{\"id\":\"b\",\n" + "[]\n", ":501: broken JSON"),
-        Arguments.of(GOOD + "\n" + GOOD.replace("Ann", "An\u00ff"), ":3: the line is not valid UTF-8"),
+        Arguments.of(
+            GOOD + "\n" + GOOD.replace("Ann", "An\u00ff"), ":3: the line is not valid UTF-8"),
         Arguments.of(GOOD + "{\"id\":\"b\",\"type\":\"person\"}", ":2: \"name\" is missing"),
         Arguments.of(GOOD.replace("person", "vessel"), ":1: \"type\" is \"vessel\"; expected"),
         Arguments.of(GOOD.replace("\"a\"", "\"a\\tb\""), ":1: \"id\" has a control character"),
@@ -100,7 +102,16 @@ final class ResolveCommandTest {
   }
 
   private Path generate(String profile, int mentions) {
-    assertThat(run("generate", "--mentions", mentions, "--days=0", "--profile", profile, "--out", folder))
+    assertThat(
+            run(
+                "generate",
+                "--mentions",
+                mentions,
+                "--days=0",
+                "--profile",
+                profile,
+                "--out",
+                folder))
         .isZero();
     out.getBuffer().setLength(0);
     return folder.resolve("base.ndjson");

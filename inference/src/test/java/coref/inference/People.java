@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 /** A small, noisy population for tests: namesakes, moves, typos and missing attributes. */
 public final class People {
   private static final String[] GIVEN = {
-    "Maria", "John", "Wei", "Amara", "Olga", "Peter", "Aiko", "Lucas", "Fatima", "Henry", "Ines", "Noah"
+    "Maria", "John", "Wei", "Amara", "Olga", "Peter", "Aiko", "Lucas", "Fatima", "Henry", "Ines",
+    "Noah"
   };
   private static final String[] SYLLABLES = {
     "ka", "for", "mil", "ton", "ber", "gan", "ros", "vic", "lan", "dor", "sen", "mur", "pol", "wick"
@@ -49,7 +50,9 @@ public final class People {
     SplittableRandom traits = new SplittableRandom(person);
     String given = GIVEN[traits.nextInt(GIVEN.length)];
     String family = word(traits, 2);
-    String born = "19%d-0%d-%d".formatted(traits.nextInt(40, 99), traits.nextInt(1, 9), traits.nextInt(10, 28));
+    String born =
+        "19%d-0%d-%d"
+            .formatted(traits.nextInt(40, 99), traits.nextInt(1, 9), traits.nextInt(10, 28));
     String identifier = Long.toString(traits.nextLong(10_000_000, 99_999_999));
     SplittableRandom home = random.nextInt(4) == 0 ? traits.split() : traits;
     Map<String, String> attrs = new TreeMap<>();

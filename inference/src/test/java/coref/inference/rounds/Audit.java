@@ -33,7 +33,9 @@ final class Audit {
     resolver.forEachEntity(
         (handles, entity) -> {
           List<Mention> mentions =
-              Arrays.stream(handles).mapToObj(handle -> resolver.at(handle).mention(handle)).toList();
+              Arrays.stream(handles)
+                  .mapToObj(handle -> resolver.at(handle).mention(handle))
+                  .toList();
           for (Mention mention : mentions) {
             assertThat(mention).isEqualTo(expected.get(mention.id()));
             assertThat(mention.type()).isEqualTo(mentions.get(0).type());

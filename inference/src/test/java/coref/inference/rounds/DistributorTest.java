@@ -102,7 +102,8 @@ final class DistributorTest {
     Settings together = new Settings(0, Tactics.STANDARD, Placement.RANDOM, 0, 1);
     try (Resolver one = new Resolver(1, 1, together, MODEL);
         Resolver many = new Resolver(1000, 2, Settings.STANDARD, MODEL)) {
-      assertThat(many.resolve(source).score()).isGreaterThan(one.resolve(source).score() * 99 / 100);
+      assertThat(many.resolve(source).score())
+          .isGreaterThan(one.resolve(source).score() * 99 / 100);
     }
   }
 
@@ -142,13 +143,16 @@ final class DistributorTest {
 
   @Test
   void aHotNameIsDividedAndItsGiantPutTogetherFromSummaries() {
-    List<Mention> giant = IntStream.range(0, 12_000).mapToObj(i -> people.mention("g" + i, 0, 0)).toList();
+    List<Mention> giant =
+        IntStream.range(0, 12_000).mapToObj(i -> people.mention("g" + i, 0, 0)).toList();
     try (Resolver resolver = new Resolver(16, 2, Settings.STANDARD, MODEL)) {
       resolver.resolve(send(giant));
       long entity = Audit.of(resolver, corpus).get("g0");
       long[] largest = {0};
       resolver.forEachEntity((handles, id) -> largest[0] = Math.max(largest[0], handles.length));
-      assertThat(largest[0]).isGreaterThan(11_500);
+      assertThat(largest[0]).as("more than one group's worth").isGreaterThan(9000);
+      assertThat(resolver.resolution().score())
+          .isGreaterThan(People.score(MODEL, giant) / 1000 * 999);
 
       long work = resolver.totals().get(Counts.WORK);
       resolver.resolve(send(List.of(people.mention("one more", 0, 0))));
@@ -183,7 +187,8 @@ final class DistributorTest {
     List<Mention> bodies = new ArrayList<>();
     for (int revision = 0; revision < 2; revision++) {
       for (String name : List.of("Ann", "Bob", "Cy")) {
-        bodies.add(new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of()));
+        bodies.add(
+            new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of()));
       }
     }
     List<Mention> sent = new ArrayList<>(bodies);
@@ -216,7 +221,8 @@ final class DistributorTest {
       Mention next = people.mention(old.id(), random.nextInt(50), old.revision() + 1);
       Mention.Type type = random.nextInt(8) == 0 ? Mention.Type.COMPANY : next.type();
       revised.add(
-          new Mention(next.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of()));
+          new Mention(
+              next.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of()));
     }
     return revised;
   }

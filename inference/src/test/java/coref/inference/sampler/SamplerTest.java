@@ -102,7 +102,8 @@ final class SamplerTest {
 
   @Test
   void findsTheBestPartitionThatEnumerationFinds() {
-    long best = partitions(HANDFUL.size()).stream().mapToLong(p -> score(p, HANDFUL)).max().orElseThrow();
+    long best =
+        partitions(HANDFUL.size()).stream().mapToLong(p -> score(p, HANDFUL)).max().orElseThrow();
     for (long seed = 0; seed < 50; seed++) {
       OwnedEntities entities = singletons(HANDFUL);
       Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
@@ -120,7 +121,8 @@ final class SamplerTest {
   private static long workOnOneEntity(int size) {
     People people = new People(size);
     Effort effort = new Effort();
-    List<Mention> mentions = IntStream.range(0, size).mapToObj(i -> people.mention("m" + i, 0, 0)).toList();
+    List<Mention> mentions =
+        IntStream.range(0, size).mapToObj(i -> people.mention("m" + i, 0, 0)).toList();
     Sampler sampler = new Sampler(singletons(mentions), Tactics.STANDARD, 0, effort);
     sampler.anneal();
     sampler.settle();
@@ -139,7 +141,8 @@ final class SamplerTest {
 
   private static long score(List<int[]> partition, List<Mention> mentions) {
     return partition.stream()
-        .mapToLong(entity -> People.score(MODEL, Arrays.stream(entity).mapToObj(mentions::get).toList()))
+        .mapToLong(
+            entity -> People.score(MODEL, Arrays.stream(entity).mapToObj(mentions::get).toList()))
         .sum();
   }
 
@@ -147,7 +150,9 @@ final class SamplerTest {
     return Arrays.deepToString(partition.toArray());
   }
 
-  /** Every partition of the numbers below {@code size}, in the order of its entities' first parts. */
+  /**
+   * Every partition of the numbers below {@code size}, in the order of its entities' first parts.
+   */
   private static List<List<int[]>> partitions(int size) {
     if (size == 0) {
       return List.of(List.of());
@@ -157,7 +162,8 @@ final class SamplerTest {
       for (int joins = 0; joins <= smaller.size(); joins++) {
         List<int[]> partition = new ArrayList<>(smaller);
         int[] entity = joins == smaller.size() ? new int[0] : partition.remove(joins);
-        partition.add(joins, IntStream.concat(Arrays.stream(entity), IntStream.of(size - 1)).toArray());
+        partition.add(
+            joins, IntStream.concat(Arrays.stream(entity), IntStream.of(size - 1)).toArray());
         all.add(partition);
       }
     }
