@@ -32,7 +32,18 @@ final class PinnedScheduler extends TaskSchedulerImpl {
         Enumeration.Value allowed = farthest.id() < sameHost.id() ? farthest : sameHost;
         return super.dequeueTaskHelper(executor, host, allowed, speculative);
       }
+
+      @Override
+      public String logName() {
+        return TaskSetManager.class.getName();
+      }
     };
+  }
+
+  /** Under our name, Spark's lines about every task would be logged. */
+  @Override
+  public String logName() {
+    return TaskSchedulerImpl.class.getName();
   }
 
   /** Whether no executor is running a task. */
