@@ -2,7 +2,7 @@ package coref.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.BadInputException;
-import coref.server.client.Export;
+import coref.server.client.Exporter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,9 +44,9 @@ final class ExportCommand implements Callable<Integer> {
     if (epoch != null) {
       Ranges.check("--epoch", epoch, 0, Long.MAX_VALUE);
     }
-    Export export = new Export(service.client(PATIENCE), out);
+    Exporter exporter = new Exporter(service.client(PATIENCE), out);
     String which = epoch == null ? "latest" : epoch.toString();
-    JsonNode snapshot = part == null ? export.write(which, 0, 1) : export.write(which, part, parts);
+    JsonNode snapshot = part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
     String what = part == null ? "Exported" : "Exported part " + part + " of " + parts;
     spec.commandLine()
         .getOut()

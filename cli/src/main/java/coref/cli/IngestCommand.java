@@ -23,7 +23,6 @@ import picocli.CommandLine.Spec;
 @Command(name = "ingest", description = "Sends files of mentions to a running service.")
 final class IngestCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final int PROGRESS_SECONDS = 5;
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -50,16 +49,19 @@ final class IngestCommand implements Callable<Integer> {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
     Ranges.check("--parallel", requests, 1, 4096);
     Feed feed = new Feed(service.client(PATIENCE), requests);
-    if (!unchecked) {
-      check();
-    }
-    send(feed);
     PrintWriter out = spec.commandLine().getOut();
-    out.println(feed.acknowledged() + " mentions acknowledged.");
-    if (await) {
-      spec.commandLine().getErr().println("Waiting for a settled snapshot that holds them.");
-      JsonNode snapshot = feed.awaitSettled();
-      out.println(StatusCommand.describe(snapshot));
+    try (Progress progress = new Progress(spec.commandLine().getErr())) {
+      if (!unchecked) {
+        progress.doing("checking the files");
+        check();
+      }
+      progress.doing(() -> feed.acknowledged() + " mentions acknowledged so far");
+      send(feed);
+      out.println(feed.acknowledged() + " mentions acknowledged.");
+      if (await) {
+        progress.doing("waiting for a settled snapshot that holds them");
+        out.println(StatusCommand.describe(feed.awaitSettled()));
+      }
     }
     return 0;
   }
@@ -73,21 +75,11 @@ final class IngestCommand implements Callable<Integer> {
   }
 
   private void send(Feed feed) throws IOException, InterruptedException {
-    PrintWriter err = spec.commandLine().getErr();
-    ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor();
-    var unused =
-        progress.scheduleAtFixedRate(
-            () -> err.println(feed.acknowledged() + " mentions so far"),
-            PROGRESS_SECONDS,
-            PROGRESS_SECONDS,
-            SECONDS);
     try {
       feed.send(files);
     } catch (BadInputException e) {
       throw new BadInputException(
           e.getMessage() + ". Other lines may be stored; sending them again does no harm.");
-    } finally {
-      progress.shutdownNow();
     }
   }
 }

@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
     version = "coref 0.1.0",
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       GenerateCommand.class,
       ResolveCommand.class,
       ClusterCommand.class,

@@ -1,5 +1,6 @@
 package coref.cli;
 
+import java.util.function.Supplier;
 import java.io.PrintWriter;
 import java.util.Timer;
 import java.util.TimerTask;
@@ -10,7 +11,7 @@ final class Progress implements AutoCloseable {
   private static final long EVERY_MILLIS = 3000;
 
   private final Timer timer = new Timer("progress", true);
-  private volatile String activity = "starting";
+  private volatile Supplier<String> activity = () -> "starting";
 
   Progress(PrintWriter err) {
     long start = System.nanoTime();
@@ -19,7 +20,7 @@ final class Progress implements AutoCloseable {
           @Override
           public void run() {
             err.printf(
-                "%4d s  %s%n", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start), activity);
+                "%4d s  %s%n", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start), activity.get());
             err.flush();
           }
         };
@@ -27,6 +28,10 @@ final class Progress implements AutoCloseable {
   }
 
   void doing(String activity) {
+    doing(() -> activity);
+  }
+
+  void doing(Supplier<String> activity) {
     this.activity = activity;
   }
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
-import coref.server.client.Export;
+import coref.server.client.Exporter;
 import coref.server.client.Feed;
 import java.io.IOException;
 import java.net.URI;
@@ -104,11 +104,11 @@ class ClientTest {
     Path out = folder.resolve("export");
     CorefClient impatient = new CorefClient(List.of(rig.url), TOKENS.of(Role.READ), Duration.ZERO);
     rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
-    assertThatIOException().isThrownBy(() -> new Export(impatient, out).write("latest", 0, 1));
+    assertThatIOException().isThrownBy(() -> new Exporter(impatient, out).write("latest", 0, 1));
     assertThat(out).isEmptyDirectory();
 
     rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
-    new Export(rig.client(), out).write("latest", 0, 1);
+    new Exporter(rig.client(), out).write("latest", 0, 1);
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(100);
     assertThat(Files.readAllLines(out.resolve("assignments-00000.tsv"))).hasSize(100);
   }
@@ -117,8 +117,8 @@ class ClientTest {
   void anExportReplacesAnEarlierOneAndNothingElse() throws Exception {
     rig.resolve(Rig.mentions(0, 20));
     Path out = folder.resolve("export");
-    new Export(rig.client(), out).write("latest", 1, 2);
-    new Export(rig.client(), out).write("latest", 0, 1);
+    new Exporter(rig.client(), out).write("latest", 1, 2);
+    new Exporter(rig.client(), out).write("latest", 0, 1);
     assertThat(out.toFile().list())
         .containsExactlyInAnyOrder(
             "snapshot.json",
@@ -128,7 +128,7 @@ class ClientTest {
             "decisions-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
-    assertThatThrownBy(() -> new Export(rig.client(), out).write("latest", 0, 1))
+    assertThatThrownBy(() -> new Exporter(rig.client(), out).write("latest", 0, 1))
         .isInstanceOf(BadInputException.class);
     assertThat(precious).exists();
   }

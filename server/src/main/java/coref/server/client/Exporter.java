@@ -1,5 +1,7 @@
 package coref.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import coref.store.export.Export;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
  * Copies a snapshot, or a slice of one, into a folder. Files keep a name that says so until all of
  * them are there, and {@code snapshot.json} comes last, so a part never looks like the whole.
  */
-public final class Export {
+public final class Exporter {
   private static final String SNAPSHOT = "snapshot.json";
   private static final String PARTIAL = ".partial";
   private static final Pattern OURS =
@@ -34,7 +36,7 @@ public final class Export {
   private final CorefClient client;
   private final Path folder;
 
-  public Export(CorefClient client, Path folder) {
+  public Exporter(CorefClient client, Path folder) {
     this.client = client;
     this.folder = folder;
   }
@@ -48,15 +50,12 @@ public final class Export {
       throws IOException, InterruptedException {
     Slice.of(part, parts);
     requireNothingElse();
-    ObjectNode snapshot = (ObjectNode) client.get("/v1/snapshots/" + CorefClient.encode(epoch));
-    if (parts > 1) {
-      snapshot.put("part", part).put("parts", parts);
-    }
+    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch));
     Files.createDirectories(folder);
     try {
       download(snapshot, part, parts);
-      Files.writeString(partial(SNAPSHOT), snapshot.toPrettyString() + "\n");
       replaceEarlier();
+      new Export(folder).seal(snapshot.toString().getBytes(UTF_8), part, parts);
     } finally {
       deleteAll(files(true));
     }
@@ -67,7 +66,7 @@ public final class Export {
     if (!Files.exists(folder)) {
       return;
     }
-    if (!Files.isDirectory(folder) || !files(false).stream().allMatch(Export::isOurs)) {
+    if (!Files.isDirectory(folder) || !files(false).stream().allMatch(Exporter::isOurs)) {
       throw new BadInputException(
           folder + " holds something other than an export; name a new folder.");
     }
@@ -97,16 +96,9 @@ public final class Export {
     Files.deleteIfExists(folder.resolve(SNAPSHOT));
     deleteAll(files(false));
     for (Path file : files(true)) {
-      if (!file.equals(partial(SNAPSHOT))) {
-        complete(file);
-      }
+      String name = file.getFileName().toString();
+      Files.move(file, file.resolveSibling(name.replace(PARTIAL, "")), ATOMIC_MOVE);
     }
-    complete(partial(SNAPSHOT));
-  }
-
-  private static void complete(Path file) throws IOException {
-    String name = file.getFileName().toString();
-    Files.move(file, file.resolveSibling(name.replace(PARTIAL, "")), ATOMIC_MOVE);
   }
 
   private Path numbered(String pattern, int number) {

@@ -1,0 +1,211 @@
+package coref.cli;
+
+import static coref.server.client.CorefClient.encode;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.node.Jvm;
+import coref.corpus.Corpus;
+import coref.corpus.CorpusFolder;
+import coref.corpus.Part;
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import coref.corpus.evaluation.FileEvaluation;
+import coref.model.Mention;
+import coref.model.MentionFiles;
+import coref.model.MentionJson;
+import coref.server.client.CorefClient;
+import coref.server.client.Feed;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job on {@code coref serve}, with the service and each command in a process of its own. */
+@Timeout(value = 5, unit = MINUTES)
+class ServeTest {
+  private static final int DAYS = 3;
+
+  private record Outcome(int exit, String out, String err) {}
+
+  @TempDir Path folder;
+  private Process service;
+  private String url;
+  private String token;
+  private CorefClient client;
+
+  @AfterEach
+  void kill() throws InterruptedException {
+    if (service != null) {
+      service.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void aBaseAndItsDaysAreResolvedAnsweredAndVerifiedThoughTheServiceIsKilled() throws Exception {
+    Path files = folder.resolve("corpus");
+    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 7, 6000).withDays(DAYS, 500));
+    new CorpusFolder(corpus, Part.WHOLE, 1).write(files, written -> {});
+    serve();
+    assertThat(Files.readString(folder.resolve("serve.err"))).contains("one fsynced copy");
+    assertThat(coref("ingest", CorpusFolder.file(files, 0), "--wait").out)
+        .contains("6000 mentions acknowledged", "6000 mentions in", "settled");
+    JsonNode base = client.latest();
+
+    new Feed(client, 2).send(List.of(CorpusFolder.file(files, 1)));
+    kill();
+    deleteLocalSegments();
+    serve();
+    assertThat(client.get("/v1/snapshots/" + base.path("epoch"))).isEqualTo(base);
+    Outcome days = coref("ingest", CorpusFolder.file(files, 2), CorpusFolder.file(files, 3), "--wait");
+    assertThat(days.out).contains("7500 mentions in");
+
+    Path export = folder.resolve("export");
+    assertThat(coref("export", "--out", export).exit).isZero();
+    Path assignments = export.resolve("assignments-00000.tsv");
+    assertThat(FileEvaluation.score(files.resolve("truth.tsv"), assignments, false).bCubed().f1())
+        .isGreaterThan(0.9);
+    assertAnswersAgree(files, assignments);
+    assertThat(coref("search", "okafor", "MARIA").out).contains("Okafor", " mentions", "  f-");
+
+    assertThat(inProcess("verify", export).exit).isZero();
+    List<String> lines = Files.readAllLines(assignments);
+    Files.write(assignments, lines.subList(1, lines.size()));
+    assertThat(inProcess("verify", export).exit).isEqualTo(1);
+  }
+
+  /** They are only a cache of what is durable. */
+  private void deleteLocalSegments() throws IOException {
+    try (Stream<Path> segments = Files.list(folder.resolve("data/segments"))) {
+      for (Path segment : segments.toList()) {
+        Files.delete(segment);
+      }
+    }
+  }
+
+  /** Every 50th mention is as it was sent, and its entity lists what the export says. */
+  private void assertAnswersAgree(Path files, Path assignments) throws Exception {
+    Map<String, String> entityOf =
+        Files.readAllLines(assignments).stream()
+            .map(line -> line.split("\t", 2))
+            .collect(toMap(fields -> fields[0], fields -> fields[1]));
+    Map<String, List<String>> members = entityOf.keySet().stream().collect(groupingBy(entityOf::get));
+    List<Mention> sent = new ArrayList<>();
+    for (int day = 0; day <= DAYS; day++) {
+      MentionFiles.read(CorpusFolder.file(files, day), sent::add);
+    }
+    for (int i = 0; i < sent.size(); i += 50) {
+      Mention mention = sent.get(i);
+      JsonNode answer = client.get("/v1/mentions/" + encode(mention.id()));
+      assertThat(answer.path("mention"))
+          .isEqualTo(new ObjectMapper().readTree(MentionJson.toBytes(mention)));
+      String entity = answer.path("entity").asText();
+      assertThat(entity).isEqualTo(entityOf.get(mention.id()));
+      assertThat(listing(entity)).containsExactlyInAnyOrderElementsOf(members.get(entity));
+    }
+  }
+
+  private List<String> listing(String entity) throws Exception {
+    List<String> ids = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = client.get("/v1/entities/" + entity + "?limit=7&cursor=" + cursor);
+      page.path("mentions").forEach(mention -> ids.add(mention.path("id").asText()));
+      cursor = page.path("next").textValue();
+    }
+    return ids;
+  }
+
+  @Test
+  void aMistakeGetsOneLineThatSaysWhatToDo() throws Exception {
+    serve();
+    String good = "{\"id\":\"a\",\"type\":\"person\",\"name\":\"Ada\"}\n";
+    Path file = Files.writeString(folder.resolve("day.ndjson"), good + good.replace("person", "vessel"));
+    assertFails(coref("ingest", file), 2, "day.ndjson:2: \"type\" is \"vessel\"");
+    assertThat(client.get("/v1/backlog").path("waiting").asLong()).isZero();
+    assertThat(client.latest().path("epoch").asLong()).isZero();
+
+    token = run("token", "read").out.strip();
+    assertThat(coref("status").out).contains("Epoch 0: 0 mentions");
+    assertFails(coref("ingest", Files.writeString(file, good)), 1, "the role write");
+    token = "guess";
+    assertFails(coref("status"), 1, "refused the token");
+    kill();
+    assertFails(coref("status", "--retry-for", 0), 1, "cannot be reached");
+  }
+
+  @Test
+  void theDemoTellsItsStory() {
+    Outcome demo = inProcess("demo", "--mentions", 3000);
+    assertThat(demo.exit).as(demo.err).isZero();
+    assertThat(demo.out).contains("3,090 mentions name", "Okafor", "exactly one entity");
+  }
+
+  private static void assertFails(Outcome outcome, int exit, String message) {
+    assertThat(outcome.err).contains(message).hasLineCount(1);
+    assertThat(outcome.exit).isEqualTo(exit);
+  }
+
+  private void serve() throws IOException {
+    ProcessBuilder builder = process("serve", "--dir", folder.resolve("data"), "--port", 0, "--threads", 2);
+    builder.environment().remove("COREF_TOKEN");
+    service = builder.redirectError(folder.resolve("serve.err").toFile()).start();
+    String greeting = service.inputReader().readLine();
+    assertThat(greeting).as(Files.readString(folder.resolve("serve.err"))).startsWith("Serving at ");
+    url = greeting.substring("Serving at ".length());
+    token = token == null ? Files.readString(folder.resolve("data/token")).strip() : token;
+    client = new CorefClient(List.of(URI.create(url)), token, Duration.ofMinutes(1));
+  }
+
+  private Outcome coref(Object... arguments) throws Exception {
+    return run(Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray());
+  }
+
+  private Outcome run(Object... arguments) throws Exception {
+    Path out = folder.resolve("out");
+    Path err = folder.resolve("err");
+    ProcessBuilder builder = process(arguments).redirectOutput(out.toFile()).redirectError(err.toFile());
+    builder.environment().put("COREF_TOKEN", token);
+    Process command = builder.start();
+    try {
+      return new Outcome(command.waitFor(), Files.readString(out), Files.readString(err));
+    } finally {
+      command.destroyForcibly();
+    }
+  }
+
+  private static ProcessBuilder process(Object... arguments) {
+    List<String> command = new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx512m"));
+    command.addAll(List.of("-cp", Jvm.classPath(), Main.class.getName()));
+    Stream.of(arguments).map(String::valueOf).forEach(command::add);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // The JVM would announce these on standard error.
+    builder.environment().keySet().removeIf(name -> name.matches(".*JAVA.*_OPTIONS"));
+    return builder;
+  }
+
+  private static Outcome inProcess(Object... arguments) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int exit =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    return new Outcome(exit, out.toString(), err.toString());
+  }
+}
