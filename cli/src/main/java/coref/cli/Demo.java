@@ -52,12 +52,17 @@ final class Demo {
       step("Start the service, in one process", "serve --dir DIR");
       client = service.startOneProcess();
     } else {
-      step("Start " + nodes + " nodes on this machine", "cluster up --nodes " + nodes + " --dir DIR");
+      step(
+          "Start " + nodes + " nodes on this machine",
+          "cluster up --nodes " + nodes + " --dir DIR");
       client = service.startCluster(nodes);
     }
-    step("Load the history. The model is fitted to it, with no labels", "ingest base.ndjson --wait");
+    step(
+        "Load the history. The model is fitted to it, with no labels", "ingest base.ndjson --wait");
     ingest(0);
-    step("A day of new filings arrives. Only what it touches is sampled again", "ingest day1.ndjson --wait");
+    step(
+        "A day of new filings arrives. Only what it touches is sampled again",
+        "ingest day1.ndjson --wait");
     ingest(1);
     step("Which filings name the same " + Corpus.DEMO_NAME + "?", "search " + Corpus.DEMO_NAME);
     Findings.of(client, QUESTION, 5).print(out);
@@ -71,9 +76,13 @@ final class Demo {
   }
 
   private void generate() throws IOException {
-    step("Make up a register of people and companies", "generate --mentions " + corpus.size(0) + " --out DIR");
+    step(
+        "Make up a register of people and companies",
+        "generate --mentions " + corpus.size(0) + " --out DIR");
     new CorpusFolder(corpus, Part.WHOLE, CORES).write(files, written -> {});
-    say("%,d mentions of history and %,d of one more day, with typos,", corpus.size(0), corpus.size(1));
+    say(
+        "%,d mentions of history and %,d of one more day, with typos,",
+        corpus.size(0), corpus.size(1));
     say("gaps and namesakes. The generator knows who is who; coref is not told.");
   }
 
@@ -121,7 +130,9 @@ final class Demo {
 
   @FormatMethod
   private void say(String format, Object... values) {
-    String.format(Locale.ROOT, format, values).lines().forEach(line -> out.println("   " + line));
+    String.format(Locale.ROOT, format, values)
+        .lines()
+        .forEach(line -> out.println(("   " + line).stripTrailing()));
     out.flush();
   }
 }

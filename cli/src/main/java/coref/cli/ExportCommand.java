@@ -46,7 +46,8 @@ final class ExportCommand implements Callable<Integer> {
     }
     Exporter exporter = new Exporter(service.client(PATIENCE), out);
     String which = epoch == null ? "latest" : epoch.toString();
-    JsonNode snapshot = part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
+    JsonNode snapshot =
+        part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
     String what = part == null ? "Exported" : "Exported part " + part + " of " + parts;
     spec.commandLine()
         .getOut()

@@ -1,8 +1,5 @@
 package coref.cli;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.BadInputException;
 import coref.server.client.Feed;
 import java.io.IOException;
@@ -11,8 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

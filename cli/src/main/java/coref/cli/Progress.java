@@ -1,10 +1,10 @@
 package coref.cli;
 
-import java.util.function.Supplier;
 import java.io.PrintWriter;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Says every few seconds what long work is doing. Short work stays silent. */
 final class Progress implements AutoCloseable {
@@ -20,7 +20,8 @@ final class Progress implements AutoCloseable {
           @Override
           public void run() {
             err.printf(
-                "%4d s  %s%n", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start), activity.get());
+                "%4d s  %s%n",
+                TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start), activity.get());
             err.flush();
           }
         };

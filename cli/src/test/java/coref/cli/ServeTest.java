@@ -36,7 +36,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The main job on {@code coref serve}, with the service and each command in a process of its own. */
+/**
+ * The main job on {@code coref serve}, with the service and each command in a process of its own.
+ */
 @Timeout(value = 5, unit = MINUTES)
 class ServeTest {
   private static final int DAYS = 3;
@@ -72,7 +74,8 @@ class ServeTest {
     deleteLocalSegments();
     serve();
     assertThat(client.get("/v1/snapshots/" + base.path("epoch"))).isEqualTo(base);
-    Outcome days = coref("ingest", CorpusFolder.file(files, 2), CorpusFolder.file(files, 3), "--wait");
+    Outcome days =
+        coref("ingest", CorpusFolder.file(files, 2), CorpusFolder.file(files, 3), "--wait");
     assertThat(days.out).contains("7500 mentions in");
 
     Path export = folder.resolve("export");
@@ -104,7 +107,8 @@ class ServeTest {
         Files.readAllLines(assignments).stream()
             .map(line -> line.split("\t", 2))
             .collect(toMap(fields -> fields[0], fields -> fields[1]));
-    Map<String, List<String>> members = entityOf.keySet().stream().collect(groupingBy(entityOf::get));
+    Map<String, List<String>> members =
+        entityOf.keySet().stream().collect(groupingBy(entityOf::get));
     List<Mention> sent = new ArrayList<>();
     for (int day = 0; day <= DAYS; day++) {
       MentionFiles.read(CorpusFolder.file(files, day), sent::add);
@@ -134,7 +138,8 @@ class ServeTest {
   void aMistakeGetsOneLineThatSaysWhatToDo() throws Exception {
     serve();
     String good = "{\"id\":\"a\",\"type\":\"person\",\"name\":\"Ada\"}\n";
-    Path file = Files.writeString(folder.resolve("day.ndjson"), good + good.replace("person", "vessel"));
+    Path file =
+        Files.writeString(folder.resolve("day.ndjson"), good + good.replace("person", "vessel"));
     assertFails(coref("ingest", file), 2, "day.ndjson:2: \"type\" is \"vessel\"");
     assertThat(client.get("/v1/backlog").path("waiting").asLong()).isZero();
     assertThat(client.latest().path("epoch").asLong()).isZero();
@@ -161,11 +166,14 @@ class ServeTest {
   }
 
   private void serve() throws IOException {
-    ProcessBuilder builder = process("serve", "--dir", folder.resolve("data"), "--port", 0, "--threads", 2);
+    ProcessBuilder builder =
+        process("serve", "--dir", folder.resolve("data"), "--port", 0, "--threads", 2);
     builder.environment().remove("COREF_TOKEN");
     service = builder.redirectError(folder.resolve("serve.err").toFile()).start();
     String greeting = service.inputReader().readLine();
-    assertThat(greeting).as(Files.readString(folder.resolve("serve.err"))).startsWith("Serving at ");
+    assertThat(greeting)
+        .as(Files.readString(folder.resolve("serve.err")))
+        .startsWith("Serving at ");
     url = greeting.substring("Serving at ".length());
     token = token == null ? Files.readString(folder.resolve("data/token")).strip() : token;
     client = new CorefClient(List.of(URI.create(url)), token, Duration.ofMinutes(1));
@@ -178,7 +186,8 @@ class ServeTest {
   private Outcome run(Object... arguments) throws Exception {
     Path out = folder.resolve("out");
     Path err = folder.resolve("err");
-    ProcessBuilder builder = process(arguments).redirectOutput(out.toFile()).redirectError(err.toFile());
+    ProcessBuilder builder =
+        process(arguments).redirectOutput(out.toFile()).redirectError(err.toFile());
     builder.environment().put("COREF_TOKEN", token);
     Process command = builder.start();
     try {
@@ -189,7 +198,8 @@ class ServeTest {
   }
 
   private static ProcessBuilder process(Object... arguments) {
-    List<String> command = new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx512m"));
+    List<String> command =
+        new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx512m"));
     command.addAll(List.of("-cp", Jvm.classPath(), Main.class.getName()));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);

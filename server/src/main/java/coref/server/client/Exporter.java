@@ -1,14 +1,13 @@
 package coref.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import coref.store.export.Export;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.inference.stage.Sharding;
 import coref.model.BadInputException;
 import coref.store.answers.Slice;
+import coref.store.export.Export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
