@@ -5,5 +5,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Starts, stops and looks after a cluster.",
-    subcommands = {ClusterUpCommand.class, ClusterDownCommand.class})
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterDownCommand.class,
+      ClusterDrainCommand.class,
+      ClusterTokenCommand.class
+    })
 final class ClusterCommand {}

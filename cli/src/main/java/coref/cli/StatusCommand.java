@@ -56,6 +56,18 @@ final class StatusCommand implements Callable<Integer> {
     row(out, "waiting", status.path("waiting") + " mentions, of those sent to this node");
     row(out, "shards", snapshot.path("shards").asText());
     row(out, "copies", status.path("copies") + " of each mention");
+    JsonNode storage = status.path("storage");
+    if (!storage.isMissingNode()) {
+      row(out, "rebuilding", storage.path("short_of_copies") + " ledgers lack a copy");
+      row(out, "refilling", storage.path("refilling").size() + " nodes");
+      row(
+          out,
+          "zookeeper",
+          "%d voters, led from %s"
+              .formatted(
+                  storage.path("voters").size(),
+                  storage.path("zookeeper_leader").asText("nowhere")));
+    }
     JsonNode distributor = status.path("distributor");
     if (!distributor.isMissingNode()) {
       row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));

@@ -34,6 +34,7 @@ public final class BookieMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     Ledgers ledgers = connect(node);
     checkCluster(node, ledgers);
+    new Census(ledgers).setRefilling(node.address(), true);
     LocalBookie bookie;
     try {
       bookie = LocalBookie.start(node, ledgers);

@@ -1,6 +1,7 @@
 package coref.cluster.bookkeeper;
 
 import coref.cluster.node.Address;
+import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import org.apache.bookkeeper.net.BookieId;
 
 /** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
 public final class Census {
+  static final String REFILLING = "/coref/refilling";
+
   private static final int READ_AT_ONCE = 256;
 
   private final Ledgers ledgers;
@@ -25,6 +28,28 @@ public final class Census {
   /** How many ledgers count on this node for a copy. */
   public long on(Address node) throws IOException {
     return needed().stream().filter(it -> bookiesOf(it).contains(LocalBookie.id(node))).count();
+  }
+
+  /** The nodes whose bookies are up, and have not yet checked that they lack nothing. */
+  public List<Address> refilling() throws IOException {
+    Set<BookieId> up = bookiesUp();
+    return ZooKeepers.call(() -> ledgers.zooKeeper().getChildren(REFILLING, false)).stream()
+        .map(Address::parse)
+        .filter(node -> up.contains(LocalBookie.id(node)))
+        .toList();
+  }
+
+  void setRefilling(Address node, boolean refilling) throws IOException {
+    String znode = REFILLING + "/" + node;
+    ZooKeepers.call(
+        () -> {
+          if (refilling) {
+            Ledgers.createIfAbsent(ledgers.zooKeeper(), znode, new byte[0]);
+          } else if (ledgers.zooKeeper().exists(znode, false) != null) {
+            ledgers.zooKeeper().delete(znode, -1);
+          }
+          return null;
+        });
   }
 
   /** How many ledgers count on a bookie that is down. */
@@ -44,17 +69,20 @@ public final class Census {
     return up;
   }
 
-  /** All but unfinished blobs, and streams that never began or are being trimmed. */
+  /** All but the empty ones, and unfinished blobs. */
   private List<LedgerMetadata> needed() throws IOException {
     List<Long> ids = ledgers.list();
     Set<Long> streams =
-        ledgers.streams().all().stream().map(Streams.Stream::id).collect(Collectors.toSet());
+        ledgers.streams().all().stream()
+            .filter(stream -> stream.position().entries() > 0)
+            .map(Streams.Stream::id)
+            .collect(Collectors.toSet());
     return describe(ids).stream()
         .filter(
             ledger ->
                 LedgerIds.isStream(ledger.getLedgerId())
                     ? streams.contains(ledger.getLedgerId())
-                    : ledger.isClosed())
+                    : ledger.isClosed() && ledger.getLastEntryId() >= 0)
         .toList();
   }
 

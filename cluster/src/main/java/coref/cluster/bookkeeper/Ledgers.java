@@ -10,19 +10,24 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.BKException;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerEntry;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
@@ -75,7 +80,8 @@ public final class Ledgers implements AutoCloseable {
                     ROOT + "/available",
                     ROOT + "/available/readonly",
                     "/coref",
-                    Streams.ROOT)) {
+                    Streams.ROOT,
+                    Census.REFILLING)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
             return new Ledgers(zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());
@@ -169,6 +175,34 @@ public final class Ledgers implements AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Closes a stream's ledger where its znode says. An unfinished blob is left to its writer. */
+  Optional<LedgerMetadata> closed(LedgerMetadata ledger) throws IOException {
+    long id = ledger.getLedgerId();
+    if (ledger.isClosed() || !LedgerIds.isStream(id)) {
+      return Optional.of(ledger).filter(LedgerMetadata::isClosed);
+    }
+    Optional<Streams.Stream> sealed = streams().seal(id);
+    if (sealed.isEmpty()) {
+      return Optional.empty();
+    }
+    LedgerManager metadata = client.getLedgerManager();
+    Versioned<LedgerMetadata> open = await(metadata.readLedgerMetadata(id));
+    if (open.getValue().isClosed()) {
+      return Optional.of(open.getValue());
+    }
+    // Entries before the last ensemble were confirmed, even if they were never acknowledged.
+    long entries =
+        Math.max(sealed.get().position().entries(), open.getValue().getAllEnsembles().lastKey());
+    LedgerMetadata closed =
+        LedgerMetadataBuilder.from(open.getValue())
+            .withClosedState()
+            .withLastEntryId(entries - 1)
+            .withLength(0)
+            .build();
+    return Optional.of(
+        await(metadata.writeLedgerMetadata(id, closed, open.getVersion())).getValue());
   }
 
   static boolean isNoSuchLedger(IOException failure) {

@@ -31,7 +31,7 @@ import org.apache.bookkeeper.util.DiskChecker;
  * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
  * that check, and an empty one is welcome, since {@link Copies} refills both.
  */
-record LocalBookie(BookieServer server, DbLedgerStorage storage) {
+record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
   private static final long MB = 1 << 20;
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
@@ -84,7 +84,7 @@ record LocalBookie(BookieServer server, DbLedgerStorage storage) {
               new BookieServer(
                   settings, bookie, INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
           server.start();
-          return new LocalBookie(server, (DbLedgerStorage) storage);
+          return new LocalBookie(id(node.address()), server, (DbLedgerStorage) storage);
         });
   }
 

@@ -1,7 +1,9 @@
 package coref.cluster.node;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.BadInputException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -61,7 +63,13 @@ public record NodeConfig(
   }
 
   public static NodeConfig read(Path file) throws IOException {
-    return new ObjectMapper().readValue(file.toFile(), NodeConfig.class);
+    try {
+      return new ObjectMapper().readValue(file.toFile(), NodeConfig.class);
+    } catch (FileNotFoundException | JsonProcessingException e) {
+      throw new BadInputException(
+          "%s does not hold a node's settings, as docs/deploy.md describes them: %s"
+              .formatted(file, e.getMessage()));
+    }
   }
 
   void save() throws IOException {

@@ -1,16 +1,22 @@
 package coref.cluster.storage;
 
+import coref.cluster.bookkeeper.Census;
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
 import coref.store.Blobs;
 import coref.store.EpochPointer;
 import coref.store.IngestLog;
 import coref.store.Storage;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 
 /** One process's handle on the cluster's storage. Thread-safe. */
 public final class ClusterStorage implements Storage {
+  private final NodeConfig node;
   private final CuratorFramework curator;
   private final LazyLedgers ledgers;
   private final LatestEpoch latest;
@@ -18,10 +24,12 @@ public final class ClusterStorage implements Storage {
   private final Optional<String> leaderZnode;
 
   private ClusterStorage(
+      NodeConfig node,
       CuratorFramework curator,
       LazyLedgers ledgers,
       LatestEpoch latest,
       Optional<String> leaderZnode) {
+    this.node = node;
     this.curator = curator;
     this.ledgers = ledgers;
     this.latest = latest;
@@ -35,7 +43,7 @@ public final class ClusterStorage implements Storage {
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
     return new ClusterStorage(
-        curator, new LazyLedgers(node), new LatestEpoch(node), Optional.empty());
+        node, curator, new LazyLedgers(node), new LatestEpoch(node), Optional.empty());
   }
 
   /**
@@ -43,7 +51,7 @@ public final class ClusterStorage implements Storage {
    * needs no closing.
    */
   public Storage ledBy(String leaderZnode) {
-    return new ClusterStorage(curator, ledgers, latest, Optional.of(leaderZnode));
+    return new ClusterStorage(node, curator, ledgers, latest, Optional.of(leaderZnode));
   }
 
   @Override
@@ -59,6 +67,24 @@ public final class ClusterStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return new ZooKeeperPointer(curator, latest, leaderZnode);
+  }
+
+  /** Reads every ledger's metadata and asks every voter: not for a hot path. */
+  public StorageHealth health() throws IOException {
+    Map<Address, VoterStatus> voters = VoterStatus.askAll(Ensemble.known(node), node.secret());
+    Optional<Map.Entry<Address, VoterStatus>> leader =
+        voters.entrySet().stream()
+            .filter(voter -> voter.getValue().leads())
+            .max(Map.Entry.comparingByValue(VoterStatus.BY_HISTORY));
+    voters
+        .values()
+        .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
+    Census census = new Census(ledgers.get());
+    return new StorageHealth(
+        leader.map(it -> it.getKey().toString()).orElse(null),
+        voters.keySet().stream().map(Address::toString).sorted().toList(),
+        census.shortOfCopies(),
+        census.refilling().stream().map(Address::toString).sorted().toList());
   }
 
   @Override

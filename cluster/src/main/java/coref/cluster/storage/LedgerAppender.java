@@ -48,7 +48,7 @@ final class LedgerAppender implements IngestLog.Appender {
   private final LazyLedgers ledgers;
   private final BlockingQueue<Append> waiting = new LinkedBlockingQueue<>();
 
-  /** How many mentions were acknowledged in each stream that may not be trimmed yet. */
+  /** How many mentions were acknowledged in each stream that no published cut was seen to cover. */
   private final Map<Long, Long> acknowledged = new ConcurrentHashMap<>();
 
   private final Thread thread = new Thread(this::run, "appender");
@@ -77,7 +77,13 @@ final class LedgerAppender implements IngestLog.Appender {
   public long backlog(Cut published) {
     long backlog = 0;
     for (Map.Entry<Long, Long> own : acknowledged.entrySet()) {
-      backlog += Math.max(0, own.getValue() - published.of(own.getKey()).mentions());
+      long lacking = own.getValue() - published.of(own.getKey()).mentions();
+      if (lacking > 0) {
+        backlog += lacking;
+      } else {
+        // Once it is trimmed, cuts leave the stream out, and it would look new.
+        acknowledged.remove(own.getKey(), own.getValue());
+      }
     }
     return backlog;
   }

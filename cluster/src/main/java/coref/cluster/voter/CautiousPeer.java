@@ -112,7 +112,7 @@ final class CautiousPeer extends QuorumPeer {
 
   private void awaitWitnesses() throws InterruptedException {
     int reported = -1;
-    for (Witnesses heard; !(heard = witnesses(ensemble(), NOBODY)).enough(waitedLong()); ) {
+    for (Witnesses heard; !(heard = witnesses(newestEnsemble(), NOBODY)).enough(waitedLong()); ) {
       if (heard.others().size() != reported) {
         reported = heard.others().size();
         LOG.info("Waiting to vote: {} of {} other voters answer", reported, ensemble().size() - 1);
@@ -122,7 +122,7 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private boolean vouchedFor(long leaderId) {
-    Ensemble ensemble = ensemble();
+    Ensemble ensemble = newestEnsemble();
     Witnesses witnesses = witnesses(ensemble, leaderId);
     // The leader is asked last, so that writes made meanwhile cannot put it behind.
     Optional<VoterStatus> leader =
@@ -139,6 +139,16 @@ final class CautiousPeer extends QuorumPeer {
 
   private Witnesses witnesses(Ensemble ensemble, long leader) {
     return Witnesses.of(ensemble, getMyId(), leader, VoterStatus.askAll(ensemble, secret).values());
+  }
+
+  /** An old disk also names old voters. The supervisor may have heard of newer ones. */
+  private Ensemble newestEnsemble() {
+    try {
+      Ensemble known = Ensemble.known(node);
+      return known.version() > ensemble().version() ? known : ensemble();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean waitedLong() {

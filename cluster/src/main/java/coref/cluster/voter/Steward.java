@@ -70,7 +70,7 @@ final class Steward {
   private void keepVoters(Members members) throws IOException {
     Ensemble now = peer.ensemble();
     Map<Address, VoterStatus> heard = VoterStatus.askAll(now, node.secret());
-    heard.values().removeIf(voter -> !voter.caughtUp() || voter.leader() != peer.getMyId());
+    heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
     List<Address> silent = now.voters().stream().filter(v -> !heard.containsKey(v)).toList();
     Ensemble next = next(now, members, Set.copyOf(silent), silentVoters.tooLong(silent));
     if (!next.equals(now)) {

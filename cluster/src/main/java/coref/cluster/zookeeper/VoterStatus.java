@@ -33,6 +33,10 @@ public record VoterStatus(
   }
 
   public boolean leads() {
-    return caughtUp && leader == id;
+    return follows(id);
+  }
+
+  public boolean follows(long voter) {
+    return caughtUp && leader == voter;
   }
 }

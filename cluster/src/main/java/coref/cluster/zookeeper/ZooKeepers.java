@@ -6,8 +6,6 @@ import coref.cluster.node.Port;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -80,14 +78,6 @@ public final class ZooKeepers {
         .filter(places)
         .mapToObj(place -> voters.get(place).hostAndPort(Port.VOTER_CLIENT))
         .collect(Collectors.joining(","));
-  }
-
-  /** The voter that leads ZooKeeper, if one says so within a second. For people, not decisions. */
-  public static Optional<Address> leader(NodeConfig node) throws IOException {
-    return VoterStatus.askAll(Ensemble.known(node), node.secret()).entrySet().stream()
-        .filter(voter -> voter.getValue().leads())
-        .max(Map.Entry.comparingByValue(VoterStatus.BY_HISTORY))
-        .map(Map.Entry::getKey);
   }
 
   /** Makes a Curator call, which declares that it throws anything. */

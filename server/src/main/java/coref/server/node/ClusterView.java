@@ -4,6 +4,7 @@ import coref.cluster.distributor.DistributorStatus;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Placements;
+import coref.cluster.storage.StorageHealth;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
 import coref.cluster.zookeeper.Membership;
@@ -61,9 +62,10 @@ final class ClusterView {
         && placement.copies().stream().noneMatch(copies -> copies.holders().isEmpty());
   }
 
-  Map<String, Object> describe() throws IOException {
+  Map<String, Object> describe(StorageHealth storage) throws IOException {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("copies", NodeConfig.COPIES);
+    description.put("storage", storage);
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     return description;

@@ -47,7 +47,7 @@ public final class NodeServer implements Deployment {
   private static final byte[] NOTHING = {};
 
   private final NodeConfig node;
-  private final Storage storage;
+  private final ClusterStorage storage;
   private final ClusterView cluster;
   private final ShardServer server;
   private final EventLoop loop = new EventLoop();
@@ -168,6 +168,6 @@ public final class NodeServer implements Deployment {
 
   @Override
   public Map<String, Object> describe() throws IOException {
-    return cluster.describe();
+    return cluster.describe(storage.health());
   }
 }

@@ -1,0 +1,86 @@
+package coref.cluster.storage;
+
+import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.node.Address;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.placement.Placements;
+import coref.cluster.zookeeper.Member;
+import coref.cluster.zookeeper.Membership;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+
+/** Takes a node out of service while every copy stays in place. The cluster does the moving. */
+public final class Drain implements AutoCloseable {
+  private final String id;
+  private final Ledgers ledgers;
+  private final CuratorFramework curator;
+  private final Membership membership;
+  private final Placements placements;
+  private Address address;
+
+  /** Reaches the cluster as {@code via} does, which may be the node to drain or any other. */
+  public Drain(NodeConfig via, String id) throws IOException {
+    this.id = id;
+    this.ledgers = Ledgers.connect(via);
+    this.curator = ZooKeepers.connect(via);
+    this.membership = new Membership(curator);
+    this.placements = new Placements(curator);
+  }
+
+  public void begin() throws IOException {
+    List<String> ids = membership.get().all().stream().map(Member::id).toList();
+    address =
+        membership
+            .get()
+            .get(id)
+            .orElseThrow(
+                () ->
+                    new BadInputException("No node is called %s; there are %s.".formatted(id, ids)))
+            .address();
+    long others = membership.get().available().stream().filter(m -> !m.id().equals(id)).count();
+    if (others < NodeConfig.COPIES) {
+      throw new BadInputException(
+          "Only %d other nodes are in service, and each mention needs %d. Add a node first."
+              .formatted(others, NodeConfig.COPIES));
+    }
+    membership.setDraining(id, true);
+  }
+
+  public void undo() throws IOException {
+    membership.setDraining(id, false);
+  }
+
+  /** What the cluster still needs the node for, in words. Once it is empty the node may go. */
+  public List<String> duties() throws IOException {
+    List<String> duties = new ArrayList<>();
+    Census census = new Census(ledgers);
+    if (census.writable(address)) {
+      duties.add("taking new entries");
+    }
+    long held = census.on(address);
+    if (held > 0) {
+      duties.add(held + " ledgers");
+    }
+    int shards = placements.current().keptBy(id).size();
+    if (shards > 0) {
+      duties.add(shards + " shards");
+    }
+    if (membership.get().voters().contains(address)) {
+      duties.add("voting");
+    }
+    return duties;
+  }
+
+  @Override
+  public void close() {
+    placements.close();
+    membership.close();
+    curator.close();
+    ledgers.close();
+  }
+}

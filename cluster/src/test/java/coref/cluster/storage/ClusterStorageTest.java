@@ -1,0 +1,167 @@
+package coref.cluster.storage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.Blobs;
+import coref.store.EpochPointer;
+import coref.store.EpochPointer.DeposedException;
+import coref.store.IngestLog;
+import coref.store.Manifest;
+import coref.store.Storage;
+import coref.store.StorageContract;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The storage of the smallest cluster, while nothing fails. */
+class ClusterStorageTest extends StorageContract {
+  @TempDir static Path dir;
+  private static Rig rig;
+  private static CuratorFramework curator;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    rig = new Rig(dir, 600);
+    rig.up(3);
+    curator = rig.curator(0);
+    curator.blockUntilConnected();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    rig.close();
+  }
+
+  @Override
+  protected Storage open() throws Exception {
+    ZooKeepers.ensure(curator, "/leader");
+    ClusterStorage storage = ClusterStorage.open(rig.node(0), curator);
+    Storage led = storage.ledBy("/leader");
+    Rig.retry(led.pointer()::latest);
+    return new Storage() {
+      @Override
+      public IngestLog log() {
+        return led.log();
+      }
+
+      @Override
+      public Blobs blobs() {
+        return led.blobs();
+      }
+
+      @Override
+      public EpochPointer pointer() {
+        return led.pointer();
+      }
+
+      @Override
+      public void close() {
+        storage.close();
+      }
+    };
+  }
+
+  static Manifest after(Manifest base) {
+    return new Manifest(
+        base.epoch() + 1, 0, base.cut(), base.resolution(), base.segments(), base.report());
+  }
+
+  @Test
+  void aDeposedLeaderCanNeitherPublishNorRetire() throws Exception {
+    ZooKeepers.ensure(curator, "/deposed");
+    EpochPointer pointer = rig.storage(1).ledBy("/deposed").pointer();
+    pointer.publish(after(Rig.retry(pointer::latest)));
+    Manifest last = pointer.latest();
+
+    curator.delete().forPath("/deposed");
+
+    assertThatThrownBy(() -> pointer.publish(after(last))).isInstanceOf(DeposedException.class);
+    assertThatThrownBy(() -> pointer.retireBefore(last.epoch()))
+        .isInstanceOf(DeposedException.class);
+    assertThat(pointer.latest()).isEqualTo(last);
+  }
+
+  @Test
+  void noLeaseOutlivesThePublishingOfTheNextEpoch() throws Exception {
+    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
+    EpochPointer reader = rig.storage(2).pointer();
+    long target = publisher.latest().epoch() + 6;
+    AtomicLong published = new AtomicLong();
+    FutureTask<Void> reading =
+        new FutureTask<>(
+            () -> {
+              for (long floor = 0; floor < target; Thread.sleep(1)) {
+                floor = published.get();
+                assertThat(Rig.retry(reader::latest).epoch()).isGreaterThanOrEqualTo(floor);
+              }
+              return null;
+            });
+    new Thread(reading).start();
+    for (Manifest next = publisher.latest(); next.epoch() < target; ) {
+      next = after(next);
+      publisher.publish(next);
+      published.set(next.epoch());
+      Thread.sleep(50); // For the reader to take a lease on this epoch.
+    }
+    reading.get();
+  }
+
+  @Test
+  void eachNodeLeadsAProcessGroupThatHoldsItsChildren() throws Exception {
+    long supervisor = rig.cluster.status(rig.node(1)).orElseThrow().pid();
+    for (long pid : List.of(supervisor, rig.pid(1, "voter"), rig.pid(1, "bookie"))) {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+      assertThat(stat.split(" ", -1)[4]).isEqualTo(Long.toString(supervisor));
+    }
+  }
+
+  @Test
+  void aStrangerCanUseNeitherZooKeeperNorABookie() throws Exception {
+    try (Storage storage = open()) {
+      long blob = storage.blobs().put(Files.writeString(dir.resolve("blob"), "confidential"), 1);
+      assertThat(Stranger.attempts(rig.node(0), blob, Stranger.Password.RIGHT))
+          .containsExactly("zookeeper admits", "bookie admits");
+      for (var password : List.of(Stranger.Password.NONE, Stranger.Password.WRONG)) {
+        assertThat(Stranger.attempts(rig.node(0), blob, password))
+            .containsExactly("zookeeper refuses", "bookie refuses");
+      }
+    }
+  }
+
+  @Test
+  void statusPortsAndFourLetterWordsTellAStrangerNothing() throws Exception {
+    for (Port port : List.of(Port.VOTER_CLIENT, Port.VOTER_STATUS, Port.SUPERVISOR)) {
+      try (Socket socket = new Socket()) {
+        socket.connect(rig.node(0).address().socket(port));
+        socket.getOutputStream().write("srvr".getBytes(US_ASCII));
+        assertThat(socket.getInputStream().readAllBytes()).as("%s", port).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void noFileOfANodeHoldsAPassword() throws IOException {
+    NodeConfig node = rig.node(0);
+    String secret = Files.readString(Path.of(node.secretFile())).strip();
+    try (Stream<Path> logs = Files.list(node.path("logs"))) {
+      for (Path file : Stream.concat(logs, Stream.of(node.path("node.json"))).toList()) {
+        assertThat(Files.readString(file)).doesNotContain(secret, node.secret().derive("sasl"));
+      }
+    }
+  }
+}

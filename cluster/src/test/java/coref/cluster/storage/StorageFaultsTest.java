@@ -1,0 +1,180 @@
+package coref.cluster.storage;
+
+import static coref.store.StorageContract.batch;
+import static coref.store.StorageContract.idsBetween;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.DurableFiles;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.Ensemble;
+import coref.store.Cut;
+import coref.store.IngestLog;
+import coref.store.Manifest;
+import coref.store.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What was acknowledged stays, whatever happens to the nodes. A failure leaves their logs. */
+class StorageFaultsTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  private final List<String> acknowledged = new ArrayList<>();
+  private final Map<Long, String> blobs = new HashMap<>();
+
+  /**
+   * Nodes 0, 1 and 2 alone hold an epoch, a mention and a blob. Then 2 returns with an older disk,
+   * beside 3 and 4, which never saw them. That is a quorum, and plain ZooKeeper would forget them.
+   */
+  @Test
+  void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(5);
+      ClusterStorage client = rig.storage(0);
+      Storage storage = rig.leading(client);
+      rig.kill(3, 4);
+      IngestLog.Appender appender = storage.log().appender();
+      write(storage, appender);
+      Path oldCopy = copyWhilePaused(rig, 2);
+      write(storage, appender);
+      Manifest next = ClusterStorageTest.after(Rig.retry(storage.pointer()::latest));
+      Rig.retry(
+          () -> {
+            storage.pointer().publish(next);
+            return null;
+          });
+
+      rig.kill(0, 1, 2);
+      DurableFiles.deleteTree(Path.of(rig.node(2).dir()));
+      Files.move(oldCopy, Path.of(rig.node(2).dir()));
+      rig.start(2, 3, 4);
+      for (NodeConfig node : rig.cluster.nodes().subList(2, 5)) {
+        Rig.await("a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
+      }
+      assertThatThrownBy(rig.storage(2).pointer()::latest).isInstanceOf(IOException.class);
+
+      rig.start(0, 1);
+      assertThat(Rig.retry(storage.pointer()::latest)).isEqualTo(next);
+      rig.awaitBookies(rig.cluster.nodes());
+      Rig.await("the refill", () -> client.health().allCopiesThere());
+      rig.kill(0, 1);
+      assertAllThere(storage);
+    }
+  }
+
+  @Test
+  void nodesLostOneAfterAnotherLoseNothing() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 5)) {
+      rig.up(3);
+      ClusterStorage client = rig.storage(0);
+      IngestLog.Appender appender = client.log().appender();
+      write(client, appender);
+      rig.up(6);
+      ClusterStorage survivor = rig.storage(5);
+      Rig.await("five voters", () -> survivor.health().voters().size() == 5);
+
+      // All three first copies go, and with them every seed and founding voter.
+      for (int lost = 0; lost < 3; lost++) {
+        rig.kill(lost);
+        Address gone = rig.node(lost).address();
+        write(survivor, survivor.log().appender());
+        int left = 5 - lost;
+        Rig.await(
+            "copies and voters without " + gone,
+            () ->
+                !Ensemble.known(rig.node(5)).voters().contains(gone)
+                    && survivor.health().voters().size() == left
+                    && survivor.health().allCopiesThere());
+      }
+      assertAllThere(survivor);
+
+      rig.kill(3);
+      assertThatThrownBy(survivor.log().appender().append(batch("refused"))::get)
+          .isInstanceOf(ExecutionException.class);
+      assertAllThere(survivor);
+    }
+  }
+
+  @Test
+  void ingestGoesOnPastASilentBookieAndADrainedNodeCanGo() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      ClusterStorage storage = rig.storage(0);
+      IngestLog.Appender appender = storage.log().appender();
+      write(storage, appender);
+      rig.up(4);
+
+      long bookie = rig.pid(1, "bookie");
+      Rig.signal("STOP", bookie);
+      write(storage, appender);
+      Rig.signal("KILL", bookie);
+      Rig.await(
+          "the supervisor to start the bookie again", () -> storage.health().allCopiesThere());
+
+      try (Drain drain = new Drain(rig.node(0), "node2")) {
+        drain.begin();
+        Rig.await("the drain", () -> drain.duties().isEmpty());
+      }
+      Rig.signal("KILL", rig.cluster.status(rig.node(2)).orElseThrow().pid());
+      Rig.await("children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
+      Rig.signal("STOP", rig.pid(0, "bookie"));
+      Rig.signal("STOP", rig.pid(1, "bookie"));
+      assertAllThere(storage);
+    }
+  }
+
+  private void write(Storage storage, IngestLog.Appender appender) throws Exception {
+    for (int i = 0; i < 3; i++) {
+      String id = "m" + acknowledged.size();
+      Rig.retry(() -> appender.append(batch(id)).get());
+      acknowledged.add(id);
+      String text = id.repeat(300_000);
+      Path file = Files.writeString(dir.resolve("blob"), text);
+      blobs.put(Rig.retry(() -> storage.blobs().put(file, 1)), text);
+    }
+  }
+
+  private void assertAllThere(Storage storage) throws Exception {
+    Cut cut = Rig.retry(() -> storage.log().cut(Cut.EMPTY));
+    assertThat(Rig.retry(() -> idsBetween(storage.log(), Cut.EMPTY, cut)))
+        .containsAll(acknowledged);
+    for (var blob : blobs.entrySet()) {
+      Path file = dir.resolve("fetched");
+      Rig.retry(
+          () -> {
+            storage.blobs().fetch(blob.getKey(), file);
+            return null;
+          });
+      assertThat(Files.readString(file).equals(blob.getValue()))
+          .as("blob %d", blob.getKey())
+          .isTrue();
+    }
+  }
+
+  /** A snapshot of a running node's disk: no restart lies between it and the later writes. */
+  private Path copyWhilePaused(Rig rig, int node) throws Exception {
+    long group = -rig.cluster.status(rig.node(node)).orElseThrow().pid();
+    Path copy = dir.resolve("old");
+    Rig.signal("STOP", group);
+    new ProcessBuilder("cp", "-a", rig.node(node).dir(), copy.toString()).start().waitFor();
+    Rig.signal("CONT", group);
+    return copy;
+  }
+
+  private static String lastLogLine(NodeConfig node) throws IOException {
+    return Files.readAllLines(node.path("logs/voter.log")).stream()
+        .filter(line -> line.contains("CautiousPeer"))
+        .reduce("", (earlier, later) -> later);
+  }
+}
