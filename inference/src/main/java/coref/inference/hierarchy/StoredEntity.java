@@ -32,10 +32,7 @@ public record StoredEntity(long id, boolean published, List<Part> parts) {
 
   /** The keys of all the parts, distinct and ascending. */
   public long[] keys() {
-    return keysOf(parts);
-  }
 
-  public static long[] keysOf(List<Part> parts) {
     int count = 0;
     for (Part part : parts) {
       count += part.keys().length;

@@ -23,7 +23,7 @@ record Finish(Context context, boolean carry) implements Stage {
                 if (shard.get(context.tables().entities(), entity) == null) {
                   return;
                 }
-                long[] keys = Offer.best(pairs).stream().mapToLong(Pair::key).toArray();
+                long[] keys = Offer.best(pairs).stream().mapToLong(v -> v.rarest().key()).toArray();
                 shard.put(Tables.RESTLESS, entity, new ByteWriter().longs(keys).toBytes());
                 tally.add(Counts.RESTLESS, 1);
               });

@@ -16,24 +16,39 @@ import java.util.List;
 record Offer(Context context) implements Stage {
   private static final int CANDIDATES = 5;
 
+  /** A candidate with less than this share of the best one's votes is hardly ever right. */
+  private static final double LEAST_SHARE = 0.2;
+
+  /** The votes of two keys that few others hold. */
+  private static final double CLOSE = 1;
+
   private static final Comparator<Pair> BY_CANDIDATE_RAREST_FIRST =
       Comparator.comparingLong(Pair::candidate)
           .thenComparingLong(Pair::holders)
           .thenComparingLong(Pair::key);
 
-  /** A copy of an entity, and the rarest key that it shares with the candidate. */
-  record Copy(long entity, long key, byte[] row) {
+  /**
+   * A copy of an entity.
+   *
+   * @param key the rarest that it shares with the candidate
+   * @param close whether they share so much that, if they do not merge, a part may be misplaced
+   */
+  record Copy(long entity, long key, boolean close, byte[] row) {
     /** By candidate. */
     static Groups<Copy> receive(Mail mail) {
       Groups<Copy> copies = new Groups<>();
       mail.receive(
           Channels.OFFERS,
-          in -> copies.add(in.fixed64(), new Copy(in.fixed64(), in.fixed64(), in.bytes())));
+          in ->
+              copies.add(
+                  in.fixed64(),
+                  new Copy(in.fixed64(), in.fixed64(), in.varint() == 1, in.bytes())));
       return copies;
     }
   }
 
-  private record Votes(Pair rarest, double votes) {}
+  /** A candidate, by the pair with the rarest key. */
+  record Votes(Pair rarest, double votes) {}
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
@@ -43,20 +58,21 @@ record Offer(Context context) implements Stage {
         .drain(
             (entity, pairs) -> {
               byte[] row = shard.get(entities, entity);
-              List<Pair> best = row == null ? List.of() : best(pairs);
-              for (Pair pair : best) {
+              List<Votes> best = row == null ? List.of() : best(pairs);
+              for (Votes votes : best) {
+                Pair pair = votes.rarest;
                 mail.send(Channels.OFFERS, pair.candidate())
                     .fixed64(pair.candidate())
                     .fixed64(entity)
                     .fixed64(pair.key())
+                    .varint(votes.votes >= CLOSE ? 1 : 0)
                     .bytes(row);
               }
               tally.add(Counts.OFFERS, best.size());
             });
   }
 
-  /** For each of the best candidates, the pair with the rarest key. */
-  static List<Pair> best(List<Pair> pairs) {
+  static List<Votes> best(List<Pair> pairs) {
     pairs.sort(BY_CANDIDATE_RAREST_FIRST);
     List<Votes> candidates = new ArrayList<>();
     for (int from = 0, to = 0; from < pairs.size(); from = to) {
@@ -67,10 +83,8 @@ record Offer(Context context) implements Stage {
       candidates.add(new Votes(pairs.get(from), votes));
     }
     candidates.sort(Comparator.comparingDouble(Votes::votes).reversed());
-    List<Pair> best = new ArrayList<>();
-    for (int i = 0; i < Math.min(CANDIDATES, candidates.size()); i++) {
-      best.add(candidates.get(i).rarest);
-    }
-    return best;
+    double least = LEAST_SHARE * candidates.get(0).votes;
+    candidates.removeIf(candidate -> candidate.votes < least);
+    return candidates.subList(0, Math.min(CANDIDATES, candidates.size()));
   }
 }

@@ -19,8 +19,6 @@ import coref.model.Hashes;
 import coref.model.Model;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -44,7 +42,7 @@ final class Owner {
    * @param before the stored entities that it consists of
    * @param start their parts and any new ones, as the search finds them
    * @param rewrite whether the parts differ from the stored ones even if none moves
-   * @param probes keys to look for candidates by, besides those of the parts that move
+   * @param probes keys to look for candidates by, besides those that are new to an entity
    */
   record SuperEntity(
       long host,
@@ -127,25 +125,24 @@ final class Owner {
 
   private void record(SuperEntity group, StoredEntity forebear, List<Part> parts) {
     long id = forebear == null ? mint(group.host, parts.get(0)) : forebear.id();
-    List<Part> joined = new ArrayList<>();
+    int joined = 0;
     for (Part part : parts) {
       if (part.entity() != id) {
-        joined.add(part);
+        joined++;
         assign(part, id);
       }
     }
-    boolean shrank = forebear != null && parts.size() - joined.size() < forebear.parts().size();
-    if (joined.isEmpty() && !shrank && !group.rewrite) {
+    boolean shrank = forebear != null && parts.size() - joined < forebear.parts().size();
+    if (joined == 0 && !shrank && !group.rewrite) {
       Postings.update(context, forebear, forebear, group.probes, group.host, mail);
       return;
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
     StoredEntity entity = new StoredEntity(id, forebear != null && forebear.published(), sealed);
     Outcomes.store(id, entity.toRow(context.epoch()), mail);
-    // An entity that lost parts may now suit any neighbour; one that gained, those of the gain.
-    long[] brought = StoredEntity.keysOf(joined);
-    LongPredicate probes =
-        key -> shrank || group.probes.test(key) || Arrays.binarySearch(brought, key) >= 0;
+    // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
+    boolean transformed = forebear == null || shrank || 2 * entity.size() > 3 * forebear.size();
+    LongPredicate probes = transformed ? key -> true : group.probes;
     Postings.update(context, forebear, entity, probes, group.host, mail);
   }
 

@@ -47,7 +47,7 @@ final class Postings {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / 3;
   }
 
-  /** Either of the entity's two states may be null. */
+  /** Either of the entity's two states may be null. A key that is new to it is always probed. */
   static void update(
       Context context,
       StoredEntity before,
@@ -67,7 +67,7 @@ final class Postings {
       int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
       long key = order < 0 ? had[i] : has[j];
       int flags = order < 0 ? REMOVES : order > 0 ? ADDS : 0;
-      if (order >= 0 && !context.rescoring() && probes.test(key)) {
+      if (order >= 0 && !context.rescoring() && (order > 0 || probes.test(key))) {
         flags |= PROBES;
       }
       if (flags != 0 || reranked) {

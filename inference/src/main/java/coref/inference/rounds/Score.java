@@ -40,7 +40,7 @@ record Score(Context context) implements Stage {
               copies.sort(Comparator.comparingLong(Offer.Copy::entity));
               for (Offer.Copy copy : copies) {
                 Side theirs = new Side(context.entity(copy.entity(), copy.row(), model), model);
-                long gain = gain(ours, theirs, copy.key(), effort);
+                long gain = gain(ours, theirs, copy, effort);
                 if (gain > 0) {
                   edges.add(new Edge(copy.entity(), host, copy.key(), room > 0 ? gain : 0));
                   room -= copy.row().length;
@@ -53,12 +53,13 @@ record Score(Context context) implements Stage {
     Counts.add(effort, tally);
   }
 
-  private static long gain(Side host, Side visitor, long key, Effort effort) {
+  private static long gain(Side host, Side visitor, Offer.Copy copy, Effort effort) {
     effort.score(Math.min(host.summary.size(), visitor.summary.size()));
     long merge = host.summary.gain(visitor.summary);
-    if (merge > 0) {
+    if (merge > 0 || !copy.close()) {
       return merge;
     }
+    long key = copy.key();
     return Math.max(
         visitor.gainOfLeaving(key, host, effort), host.gainOfLeaving(key, visitor, effort));
   }

@@ -38,7 +38,7 @@ final class LineageTest {
   }
 
   private static List<Part> parts(long entity, int count, int fresh) {
-    return Collections.nCopies(count, new Part(entity, 0, List.of(), null, new long[0], fresh));
+    return Collections.nCopies(count, Part.mention(entity, 0, null, fresh));
   }
 
   private static List<Part> join(List<Part> some, List<Part> others) {
