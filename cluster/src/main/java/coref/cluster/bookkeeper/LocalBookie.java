@@ -93,6 +93,8 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
     settings.setMetadataServiceUri(Ledgers.METADATA_URI);
     settings.setZkTimeout(ZooKeepers.SHORT_SESSION_MILLIS);
     settings.setAdvertisedAddress(node.address().host()).setAllowLoopback(true);
+    // Any name makes it bind the advertised address; without one it binds every interface.
+    settings.setListeningInterface("default");
     settings.setBookiePort(node.address().port(Port.BOOKIE));
     settings.setBookieAuthProviderFactoryClass(SASLBookieAuthProviderFactory.class.getName());
     settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);

@@ -1,0 +1,170 @@
+package coref.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.node.Port;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.junit.jupiter.api.function.Executable;
+
+/**
+ * Someone who knows every protocol and not the secret. Each method makes a request that an open
+ * port would serve, and fails unless it is refused.
+ */
+record Intruder(InetSocketAddress address) {
+  private static final int PATIENCE_MILLIS = 60_000;
+  private static final String GUESS = "0".repeat(64);
+
+  private interface Request {
+    void writeTo(DataOutputStream out) throws IOException;
+  }
+
+  /** A new kind of port does not compile until it has an attack. */
+  void attack(Port port) throws Throwable {
+    Executable attack =
+        switch (port) {
+          case HTTP -> this::readASnapshot;
+          case SHARD_SERVER -> this::poseAsAGateway;
+          case VOTER_CLIENT -> this::listZnodes;
+          case VOTER_QUORUM -> this::poseAsAFollower;
+          case VOTER_ELECTION -> this::joinAnElection;
+          case BOOKIE -> this::readAnEntry;
+          case SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS -> this::callSpark;
+          case SUPERVISOR, VOTER_STATUS -> this::askForStatus;
+        };
+    attack.execute();
+  }
+
+  private void readASnapshot() throws IOException {
+    String request =
+        "GET /v1/snapshots/latest HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n";
+    assertThat(text(untilHungUp(out -> out.writeBytes(request.formatted(GUESS)))))
+        .startsWith("HTTP/1.1 401");
+  }
+
+  private void poseAsAGateway() throws IOException {
+    String challenge = "0".repeat(32);
+    byte[] reply = untilHungUp(out -> out.writeBytes("coref/1 " + challenge + GUESS));
+    assertThat(reply)
+        .as("its challenge, and no proof")
+        .hasSizeLessThanOrEqualTo(challenge.length());
+  }
+
+  private void listZnodes() throws IOException, InterruptedException {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    String server = address.getHostString() + ":" + address.getPort();
+    try (ZooKeeper client = new ZooKeeper(server, PATIENCE_MILLIS, event -> {}, config)) {
+      assertThatThrownBy(() -> client.getChildren("/", false)).isInstanceOf(KeeperException.class);
+    }
+  }
+
+  private void poseAsAFollower() throws IOException {
+    int followerInfo = 11;
+    int leaderInfo = 17;
+    byte[] reply =
+        untilHungUp(
+            out -> {
+              out.writeInt(followerInfo);
+              out.writeLong(0);
+              out.writeInt(20);
+              out.write(ByteBuffer.allocate(20).putLong(9999).putInt(0x10000).array());
+              out.writeInt(-1);
+            });
+    assertThat(reply.length < Integer.BYTES || ByteBuffer.wrap(reply).getInt() != leaderInfo)
+        .isTrue();
+  }
+
+  /** An open voter keeps the connection of any peer whose id is higher than its own. */
+  private void joinAnElection() throws IOException {
+    String self = "127.0.0.1:1";
+    untilHungUp(
+        out -> {
+          out.writeLong(-65536);
+          out.writeLong(Long.MAX_VALUE - 1);
+          out.writeInt(self.length());
+          out.writeBytes(self);
+          out.writeInt(40);
+          out.write(new byte[40]);
+        });
+  }
+
+  private void readAnEntry() throws IOException {
+    try (Socket socket =
+        send(
+            out -> {
+              out.writeInt(20);
+              out.write(new byte[] {2, BookieProtocol.READENTRY, 0, 0});
+              out.write(new byte[16]);
+            })) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      in.skipNBytes(8);
+      assertThat(in.readInt()).isEqualTo(BookieProtocol.EUA);
+    }
+  }
+
+  private void callSpark() throws IOException {
+    int rpcRequest = 3;
+    try (Socket socket =
+        send(
+            out -> {
+              out.writeLong(22);
+              out.writeByte(rpcRequest);
+              out.writeLong(1);
+              out.writeInt(1);
+              out.writeByte(0);
+            })) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      assertThat(text(in.readNBytes((int) in.readLong() - Long.BYTES)))
+          .contains("Expected SaslMessage");
+    }
+  }
+
+  private void askForStatus() throws IOException {
+    byte[] reply =
+        untilHungUp(
+            out -> {
+              out.writeUTF("nonce");
+              out.writeUTF(GUESS);
+            });
+    assertThat(reply).isEmpty();
+  }
+
+  /** What the port sent before it closed the connection. Times out if it keeps it open. */
+  private byte[] untilHungUp(Request request) throws IOException {
+    ByteArrayOutputStream reply = new ByteArrayOutputStream();
+    try (Socket socket = send(request)) {
+      try {
+        socket.getInputStream().transferTo(reply);
+      } catch (SocketException reset) {
+        // It hung up without reading to the end.
+      }
+    }
+    return reply.toByteArray();
+  }
+
+  private Socket send(Request request) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    request.writeTo(new DataOutputStream(bytes));
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(PATIENCE_MILLIS);
+    bytes.writeTo(socket.getOutputStream());
+    return socket;
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+}

@@ -1,0 +1,217 @@
+package coref.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cluster.node.LocalCluster;
+import coref.cluster.node.LocalCluster.Entry;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
+import coref.corpus.Corpus;
+import coref.corpus.CorpusFolder;
+import coref.corpus.evaluation.DayEvaluation;
+import coref.corpus.evaluation.Slice;
+import coref.model.Mention;
+import coref.server.client.CorefClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The main job on five nodes with real processes. The tests tell one story, in order. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(600)
+class MainJobTest {
+  private static final int BASE = 6_000;
+  private static final int DAY = 600;
+  private static final int QUESTIONS = 40;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path dir;
+
+  private static RunningCluster cluster;
+  private static Corpus corpus;
+  private static Random random;
+
+  @BeforeAll
+  static void start() throws Exception {
+    long seed = new Random().nextInt(Integer.MAX_VALUE);
+    System.out.println("seed " + seed + ", in " + dir);
+    random = new Random(seed);
+    cluster = new RunningCluster(dir.resolve("cluster"));
+    cluster.coref(
+        "generate",
+        "--mentions",
+        BASE,
+        "--days",
+        4,
+        "--day-mentions",
+        DAY,
+        "--seed",
+        seed,
+        "--out",
+        dir.resolve("corpus"));
+    corpus = CorpusFolder.read(dir.resolve("corpus"));
+    cluster.up("--nodes", 5, "--shards", 10);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.down();
+  }
+
+  @Test
+  @Order(1)
+  void aBaseAndTwoDaysAreResolvedAndEveryNodeAnswers() throws Exception {
+    ingest("base");
+    ingest("day1");
+    ingest("day2");
+    assertResolvedThrough(2, cluster.nodes());
+    assertThat(cluster.coref("search", Corpus.DEMO_NAME)).contains("Okafor");
+  }
+
+  @Test
+  @Order(2)
+  @EnabledOnOs(OS.LINUX)
+  void everyPortIsOnLoopbackAndRefusesAStranger() throws Throwable {
+    Map<InetSocketAddress, Port> known = new HashMap<>();
+    for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
+      Stream.of(Port.values()).forEach(port -> known.put(node.address().socket(port), port));
+    }
+    Set<Port> attacked = EnumSet.noneOf(Port.class);
+    for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
+      assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
+      assertThat(known).containsKey(address);
+      new Intruder(address).attack(known.get(address));
+      attacked.add(known.get(address));
+    }
+    assertThat(attacked).containsExactly(Port.values());
+  }
+
+  @Test
+  @Order(3)
+  void aDayIsCaughtUpAlthoughTheDistributorsNodeDiesInTheMiddleOfIt() throws Exception {
+    CorefClient client = cluster.client(cluster.nodes().get(0));
+    FutureTask<String> ingest = new FutureTask<>(() -> ingest("day3"));
+    new Thread(ingest).start();
+    JsonNode distributor;
+    do {
+      Thread.sleep(20);
+      distributor = client.get("/v1/status").findPath("distributor");
+    } while (!distributor.hasNonNull("stage") && !ingest.isDone());
+    String leader = distributor.path("leader").asText();
+    List<Entry> survivors = new ArrayList<>(cluster.nodes());
+    Entry victim =
+        survivors.stream().filter(node -> node.id().equals(leader)).findAny().orElseThrow();
+    survivors.remove(victim);
+    cluster.kill(victim);
+
+    ingest.get();
+    ingest("day4");
+    assertResolvedThrough(4, survivors);
+  }
+
+  @Test
+  @Order(4)
+  void noSecretIsOnACommandLineOrInALog() throws Exception {
+    Path file = dir.resolve("cluster/secret");
+    Secret secret = Secret.read(file);
+    String[] secrets = {
+      Files.readString(file).strip(), cluster.token(), secret.derive("spark"), secret.derive("sasl")
+    };
+    for (ProcessHandle process : cluster.processes()) {
+      assertThat(process.info().commandLine().orElse("")).doesNotContain(secrets);
+    }
+    for (Entry node : cluster.nodes()) {
+      for (Path log : filesIn(Path.of(node.data(), "logs"), "")) {
+        assertThat(Files.readString(log, ISO_8859_1)).as("%s", log).doesNotContain(secrets);
+      }
+    }
+  }
+
+  @Test
+  @Order(5)
+  void downLeavesNoProcessAndUpBringsEverythingBack() throws Exception {
+    Map<String, String> before = exportAndVerify("before");
+    List<ProcessHandle> processes = cluster.processes();
+    cluster.down();
+    // One that has ended, and that nobody has reaped yet, has no command.
+    assertThat(processes).isNotEmpty().noneMatch(process -> process.info().command().isPresent());
+
+    cluster.up();
+    assertThat(exportAndVerify("after")).isEqualTo(before);
+    assertAnswersAgree(before, 4, cluster.nodes());
+  }
+
+  private static String ingest(String file) throws Exception {
+    return cluster.coref("ingest", dir.resolve("corpus/" + file + ".ndjson"), "--wait");
+  }
+
+  private static void assertResolvedThrough(int day, List<Entry> nodes) throws Exception {
+    Map<String, String> entityOf = exportAndVerify("day" + day);
+    assertThat(entityOf).hasSize(BASE + day * DAY);
+    DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
+    entityOf.forEach(evaluation::add);
+    assertThat(evaluation.scores().get(Slice.OVERALL).bCubed().f1()).isGreaterThan(0.85);
+    assertAnswersAgree(entityOf, day, nodes);
+  }
+
+  private static void assertAnswersAgree(Map<String, String> entityOf, int day, List<Entry> nodes)
+      throws Exception {
+    for (Entry node : nodes) {
+      CorefClient client = cluster.client(node);
+      for (int i = 0; i < QUESTIONS; i++) {
+        Mention asked = corpus.mention(random.nextInt(day + 1), random.nextInt(DAY)).mention();
+        String entity = entityOf.get(asked.id());
+        JsonNode mention = client.get("/v1/mentions/" + CorefClient.encode(asked.id()));
+        assertThat(mention.at("/mention/name").asText()).isEqualTo(asked.name());
+        assertThat(mention.path("entity").asText()).isEqualTo(entity);
+        assertThat(client.get("/v1/entities/" + entity).path("size").asLong())
+            .isEqualTo(entityOf.values().stream().filter(entity::equals).count());
+      }
+    }
+  }
+
+  /** Each mention's entity in the newest snapshot. */
+  private static Map<String, String> exportAndVerify(String name) throws Exception {
+    Path export = dir.resolve("export-" + name);
+    cluster.coref("export", "--out", export);
+    cluster.coref("verify", export);
+    Map<String, String> entityOf = new HashMap<>();
+    for (Path file : filesIn(export, "assignments")) {
+      for (String line : Files.readAllLines(file)) {
+        int tab = line.indexOf('\t');
+        entityOf.put(line.substring(0, tab), line.substring(tab + 1));
+      }
+    }
+    return entityOf;
+  }
+
+  private static List<Path> filesIn(Path folder, String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package coref.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.node.Jvm;
+import coref.cluster.node.LocalCluster.Entry;
+import coref.cluster.node.LocalCluster.Listing;
+import coref.server.client.CorefClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A cluster as its user sees it: through commands, {@code cluster.json} and HTTP. */
+final class RunningCluster {
+  private final Path dir;
+  private Listing listing;
+
+  RunningCluster(Path dir) {
+    this.dir = dir;
+  }
+
+  void up(Object... options) throws IOException, InterruptedException {
+    coref(Stream.concat(Stream.of("cluster", "up", "--dir", dir), Stream.of(options)).toArray());
+    listing = new ObjectMapper().readValue(dir.resolve("cluster.json").toFile(), Listing.class);
+  }
+
+  void down() throws IOException, InterruptedException {
+    coref("cluster", "down", "--dir", dir);
+  }
+
+  List<Entry> nodes() {
+    return listing.nodes();
+  }
+
+  String token() {
+    return listing.token();
+  }
+
+  CorefClient client(Entry node) {
+    return new CorefClient(List.of(URI.create(node.url())), token(), Duration.ofMinutes(3));
+  }
+
+  /** Runs a command in a process of its own, which has to succeed, and returns its output. */
+  String coref(Object... arguments) throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY));
+    command.addAll(List.of("-cp", Jvm.classPath(), Main.class.getName()));
+    Stream.of(arguments).forEach(argument -> command.add(argument.toString()));
+    Path out = dir.resolveSibling("command.out");
+    Path err = dir.resolveSibling("command.err");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
+    if (listing != null) {
+      builder.environment().put("COREF_TOKEN", token());
+      builder
+          .environment()
+          .put("COREF_URL", nodes().stream().map(Entry::url).collect(Collectors.joining(",")));
+    }
+    Process process = builder.start();
+    try {
+      int code = process.waitFor();
+      assertThat(code).as("coref %s: %s", List.of(arguments), Files.readString(err)).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readString(out);
+  }
+
+  /** Kills the node's process group. */
+  void kill(Entry node) throws IOException, InterruptedException {
+    Process kill = new ProcessBuilder("bash", "-c", "kill -KILL -- -" + node.pid()).start();
+    assertThat(kill.waitFor()).isZero();
+  }
+
+  /** The nodes' supervisors and all that they have started. */
+  List<ProcessHandle> processes() {
+    return nodes().stream()
+        .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+        .flatMap(node -> Stream.concat(Stream.of(node), node.descendants()))
+        .toList();
+  }
+}
