@@ -28,7 +28,6 @@ import picocli.CommandLine.Spec;
     description = "Starts a cluster on this machine, or brings one back. Returns when it serves.")
 final class ClusterUpCommand implements Callable<Integer> {
   private static final int DEFAULT_NODES = 5;
-  private static final int NODE_MEMORY_MB = 4096;
   private static final int PROBE_MILLIS = 5_000;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -56,17 +55,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     int existing = cluster.nodes().size();
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
     spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
-    Listing listing =
-        up(
-            cluster,
-            new Plan(
-                count,
-                port,
-                options.shardsFor(count),
-                options.coresOr(1),
-                options.memoryMbOr(NODE_MEMORY_MB),
-                options.lostAfterSeconds(),
-                options.settings));
+    Listing listing = up(cluster, options.plan(count, port));
     PrintWriter out = spec.commandLine().getOut();
     listing.nodes().forEach(node -> out.println(node.id() + "\t" + node.url()));
     out.flush();

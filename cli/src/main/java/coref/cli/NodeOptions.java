@@ -1,14 +1,18 @@
 package coref.cli;
 
+import coref.cluster.node.LocalCluster.Plan;
 import coref.model.BadInputException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that {@code node} and {@code cluster up} share. */
 final class NodeOptions {
   /** Several, so that a lost node's work is spread, and the cluster has room to grow. */
   private static final int SHARDS_PER_NODE = 4;
+
+  private static final int LOCAL_MEMORY_MB = 4096;
 
   @Option(
       names = "--shards",
@@ -38,6 +42,18 @@ final class NodeOptions {
       paramLabel = "KEY=VALUE",
       description = "A further setting: see docs/deploy.md.")
   Map<String, String> settings = new HashMap<>();
+
+  /** For nodes on this machine: small ones, unless the user says otherwise. */
+  Plan plan(int nodes, Optional<Integer> port) {
+    return new Plan(
+        nodes,
+        port,
+        shardsFor(nodes),
+        coresOr(1),
+        memoryMbOr(LOCAL_MEMORY_MB),
+        lostAfterSeconds(),
+        settings);
+  }
 
   int shardsFor(int foundingNodes) {
     return positive("--shards", shards, SHARDS_PER_NODE * foundingNodes);

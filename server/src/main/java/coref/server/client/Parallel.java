@@ -8,8 +8,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Runs a few tasks at a time. The first failure is thrown, and closing ends the others. */
-final class Parallel implements AutoCloseable {
-  interface Task {
+public final class Parallel implements AutoCloseable {
+  public interface Task {
     void run() throws IOException, InterruptedException;
   }
 
@@ -18,14 +18,14 @@ final class Parallel implements AutoCloseable {
   private final CompletionService<Void> finished;
   private int running;
 
-  Parallel(int most) {
+  public Parallel(int most) {
     this.most = most;
     threads = Executors.newFixedThreadPool(most);
     finished = new ExecutorCompletionService<>(threads);
   }
 
   /** Waits until there is room. */
-  void start(Task task) throws IOException, InterruptedException {
+  public void start(Task task) throws IOException, InterruptedException {
     if (running == most) {
       awaitOne();
     }
@@ -38,7 +38,7 @@ final class Parallel implements AutoCloseable {
             });
   }
 
-  void awaitAll() throws IOException, InterruptedException {
+  public void awaitAll() throws IOException, InterruptedException {
     while (running > 0) {
       awaitOne();
     }

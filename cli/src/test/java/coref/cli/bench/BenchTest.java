@@ -1,0 +1,62 @@
+package coref.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import coref.model.BadInputException;
+import coref.server.gateway.Listener;
+import coref.server.local.LocalService;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+  private static final String TOKEN = "a-token-for-the-benchmark-s-own-test";
+  private static final Recipe RECIPE = Recipe.of(Profile.SKEWED, 1, 3000).withDays(2, 90);
+
+  @TempDir Path folder;
+
+  @Test
+  void timesTheDaysChecksTheAnswersAndGoesOnWhereTheLastRunEnded() throws Exception {
+    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    try (LocalService running =
+        new LocalService(
+            folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
+      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+
+      Result first = run(service, new MainJob.Plan(RECIPE, 200, 1, 50, 2, true, false));
+      assertThat(first.failures()).isEmpty();
+      assertThat(first.passed())
+          .anyMatch(finding -> finding.contains("each of 3,360 mentions once"));
+      assertThat(first.passed())
+          .anyMatch(finding -> finding.matches(".* and [1-9].* mentions in them compared .*"));
+      assertThat(first.total().mentions()).isEqualTo(180);
+      assertThat(first.epochs().counts()).containsEntry("added", 180L);
+      assertThat(first.paced().freshness().count()).isEqualTo(20);
+      assertThat(first.paced().queries()).containsKeys("search", "hottest_name", "largest_entity");
+
+      Result second = run(service, new MainJob.Plan(RECIPE, 0, 0, 0, 1, true, true));
+      assertThat(second.base()).isNull();
+      assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
+      StringWriter text = new StringWriter();
+      new Summary(new PrintWriter(text)).print(second);
+      assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");
+
+      Recipe other = Recipe.of(Profile.SKEWED, 2, 3000);
+      assertThatThrownBy(() -> run(service, new MainJob.Plan(other, 0, 0, 0, 1, true, false)))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("another corpus");
+    }
+  }
+
+  private Result run(Service service, MainJob.Plan plan) throws Exception {
+    return new MainJob(service, plan, Files.createTempDirectory(folder, "run"), line -> {}).run();
+  }
+}
