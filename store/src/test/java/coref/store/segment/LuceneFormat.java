@@ -27,15 +27,24 @@ import org.apache.lucene.util.BytesRef;
 /** Segments as Lucene's: the key is a term, text is a stored field, other rows are doc values. */
 final class LuceneFormat implements SegmentBench.Format {
   @Override
-  public LongFunction<byte[]> write(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws IOException {
+  public LongFunction<byte[]> write(
+      Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws IOException {
     boolean text = table.kind() == Table.Kind.TEXT;
     MMapDirectory directory = new MMapDirectory(folder);
-    IndexWriterConfig config = new IndexWriterConfig().setMergePolicy(NoMergePolicy.INSTANCE).setRAMBufferSizeMB(1024).setUseCompoundFile(false);
+    IndexWriterConfig config =
+        new IndexWriterConfig()
+            .setMergePolicy(NoMergePolicy.INSTANCE)
+            .setRAMBufferSizeMB(1024)
+            .setUseCompoundFile(false);
     try (IndexWriter writer = new IndexWriter(directory, config)) {
       for (NavigableMap<Long, byte[]> rows : layers) {
         for (Map.Entry<Long, byte[]> row : rows.entrySet()) {
-          Field key = new StringField("key", new BytesRef(RocksFormat.bytes(row.getKey())), Field.Store.NO);
-          Field value = text ? new StoredField("row", row.getValue()) : new BinaryDocValuesField("row", new BytesRef(row.getValue()));
+          Field key =
+              new StringField("key", new BytesRef(RocksFormat.bytes(row.getKey())), Field.Store.NO);
+          Field value =
+              text
+                  ? new StoredField("row", row.getValue())
+                  : new BinaryDocValuesField("row", new BytesRef(row.getValue()));
           writer.addDocument(List.of(key, value));
         }
         writer.flush();

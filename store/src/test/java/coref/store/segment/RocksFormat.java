@@ -22,14 +22,25 @@ import org.rocksdb.SstFileWriter;
 /** Segments as RocksDB's table files, ingested into a database that never compacts. */
 record RocksFormat(boolean smallBlocks) implements SegmentBench.Format {
   @Override
-  public LongFunction<byte[]> write(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws Exception {
+  public LongFunction<byte[]> write(
+      Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws Exception {
     RocksDB.loadLibrary();
     boolean text = table.kind() == Table.Kind.TEXT;
-    BlockBasedTableConfig blocks = new BlockBasedTableConfig().setFilterPolicy(new BloomFilter(10)).setBlockSize(!smallBlocks ? 4096 : text ? 2048 : 512);
-    Options options = new Options().setCreateIfMissing(true).setDisableAutoCompactions(true).setAllowMmapReads(true).setTableFormatConfig(blocks)
-        .setCompressionType(text ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION)
-        .setCompressionOptions(new CompressionOptions().setMaxDictBytes(text ? 64 << 10 : 0));
-    RocksDB database = RocksDB.open(options, Files.createTempDirectory(folder.getParent(), "db").toString());
+    BlockBasedTableConfig blocks =
+        new BlockBasedTableConfig()
+            .setFilterPolicy(new BloomFilter(10))
+            .setBlockSize(!smallBlocks ? 4096 : text ? 2048 : 512);
+    Options options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setDisableAutoCompactions(true)
+            .setAllowMmapReads(true)
+            .setTableFormatConfig(blocks)
+            .setCompressionType(
+                text ? CompressionType.ZSTD_COMPRESSION : CompressionType.NO_COMPRESSION)
+            .setCompressionOptions(new CompressionOptions().setMaxDictBytes(text ? 64 << 10 : 0));
+    RocksDB database =
+        RocksDB.open(options, Files.createTempDirectory(folder.getParent(), "db").toString());
     for (int i = 0; i < layers.size(); i++) {
       String file = folder.resolve(i + ".sst").toString();
       try (SstFileWriter writer = new SstFileWriter(new EnvOptions(), options)) {
@@ -40,7 +51,8 @@ record RocksFormat(boolean smallBlocks) implements SegmentBench.Format {
         writer.finish();
       }
       Path link = Files.createLink(Path.of(file + ".link"), Path.of(file));
-      database.ingestExternalFile(List.of(link.toString()), new IngestExternalFileOptions().setMoveFiles(true));
+      database.ingestExternalFile(
+          List.of(link.toString()), new IngestExternalFileOptions().setMoveFiles(true));
       Files.deleteIfExists(link);
     }
     return key -> {

@@ -19,8 +19,8 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
- * Size and CPU time of writes and point reads, on the real rows of a shard. Each table is dealt into
- * a stack of eight files, each half the size of the one beneath.
+ * Size and CPU time of writes and point reads, on the real rows of a snapshot. Each table is dealt
+ * into a stack of eight files, each half the size of the one beneath.
  *
  * <p>Arguments: the folder of a stopped {@code coref serve}, and an empty folder.
  */
@@ -30,7 +30,8 @@ final class SegmentBench {
 
   /** Writes the layers, oldest first, and returns how to read them as one. */
   interface Format {
-    LongFunction<byte[]> write(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws Exception;
+    LongFunction<byte[]> write(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers)
+        throws Exception;
   }
 
   private SegmentBench() {}
@@ -40,16 +41,25 @@ final class SegmentBench {
     try (Storage storage = LocalStorage.open(served, 1);
         SegmentFolder folder = new SegmentFolder(served.resolve("segments"), storage.blobs())) {
       Manifest manifest = storage.pointer().latest();
-      try (ShardView view = folder.open(manifest, 0)) {
-        double mentions = (double) manifest.resolution().mentions() / manifest.segments().size();
+      try (ShardView view =
+          folder.open(manifest.segments().stream().flatMap(List::stream).toList())) {
+        double mentions = manifest.resolution().mentions();
         for (Table table : new LayerStack(view.layers()).tables()) {
           Random random = new Random(1);
-          List<NavigableMap<Long, byte[]>> layers = Stream.<NavigableMap<Long, byte[]>>generate(TreeMap::new).limit(LAYERS).toList();
-          view.scan(table, (key, row) -> layers.get(Integer.numberOfTrailingZeros(random.nextInt() | 1 << (LAYERS - 1))).put(key, row) == null);
+          List<NavigableMap<Long, byte[]>> layers =
+              Stream.<NavigableMap<Long, byte[]>>generate(TreeMap::new).limit(LAYERS).toList();
+          view.scan(
+              table,
+              (key, row) ->
+                  layers
+                          .get(Integer.numberOfTrailingZeros(random.nextInt() | 1 << (LAYERS - 1)))
+                          .put(key, row)
+                      == null);
           if (layers.get(LAYERS - 1).size() > 100) {
             measure("segments", SegmentBench::segments, table, layers, mentions, Path.of(args[1]));
             measure("rocksdb", new RocksFormat(false), table, layers, mentions, Path.of(args[1]));
-            measure("rocks-small", new RocksFormat(true), table, layers, mentions, Path.of(args[1]));
+            measure(
+                "rocks-small", new RocksFormat(true), table, layers, mentions, Path.of(args[1]));
             measure("lucene", new LuceneFormat(), table, layers, mentions, Path.of(args[1]));
           }
         }
@@ -57,7 +67,8 @@ final class SegmentBench {
     }
   }
 
-  private static LongFunction<byte[]> segments(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws IOException {
+  private static LongFunction<byte[]> segments(
+      Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws IOException {
     List<Layer> readers = new ArrayList<>();
     for (NavigableMap<Long, byte[]> rows : layers) {
       Path file = folder.resolve(readers.size() + ".segment");
@@ -72,23 +83,42 @@ final class SegmentBench {
     return key -> stack.get(table, key);
   }
 
-  private static void measure(String name, Format format, Table table, List<NavigableMap<Long, byte[]>> layers, double mentions, Path scratch) throws Exception {
-    long[] keys = layers.stream().flatMap(rows -> rows.keySet().stream()).mapToLong(key -> key).toArray();
-    double raw = layers.stream().flatMap(rows -> rows.values().stream()).mapToLong(row -> row.length).sum();
+  private static void measure(
+      String name,
+      Format format,
+      Table table,
+      List<NavigableMap<Long, byte[]>> layers,
+      double mentions,
+      Path scratch)
+      throws Exception {
+    long[] keys =
+        layers.stream().flatMap(rows -> rows.keySet().stream()).mapToLong(key -> key).toArray();
+    double raw =
+        layers.stream().flatMap(rows -> rows.values().stream()).mapToLong(row -> row.length).sum();
     Path folder = Files.createTempDirectory(scratch, name);
     long start = cpuNanos();
     LongFunction<byte[]> reader = format.write(folder, table, layers);
     double writing = (double) (cpuNanos() - start) / keys.length;
-    double bytes = Arrays.stream(folder.toFile().listFiles()).mapToLong(file -> file.length()).sum();
+    double bytes =
+        Arrays.stream(folder.toFile().listFiles()).mapToLong(file -> file.length()).sum();
 
     Random random = new Random(2);
     long[] present = random.ints(READS, 0, keys.length).mapToLong(i -> keys[i]).toArray();
-    long[] absent = Arrays.stream(present).map(key -> key ^ (1 + random.nextInt(1 << 30))).toArray();
+    long[] absent =
+        Arrays.stream(present).map(key -> key ^ (1 + random.nextInt(1 << 30))).toArray();
     long[] ascending = Arrays.stream(present).sorted().toArray();
     System.out.printf(
         "%-12s %-11s %8d rows of %5.1f B: %5.1f B a row, %5.1f a mention; ns: write %5.0f, hit %5.0f, ascending %5.0f, miss %5.0f%n",
-        table.name(), name, keys.length, raw / keys.length, bytes / keys.length, bytes / mentions, writing,
-        time(reader, present, true), time(reader, ascending, true), time(reader, absent, false));
+        table.name(),
+        name,
+        keys.length,
+        raw / keys.length,
+        bytes / keys.length,
+        bytes / mentions,
+        writing,
+        time(reader, present, true),
+        time(reader, ascending, true),
+        time(reader, absent, false));
   }
 
   /** The best of three passes. */
