@@ -61,7 +61,7 @@ final class ZooKeeperPointer implements EpochPointer {
   }
 
   @Override
-  public void publish(Manifest next) throws IOException, DeposedException {
+  public synchronized void publish(Manifest next) throws IOException, DeposedException {
     Stat stat = new Stat();
     Pointer now = readAsLeader(stat);
     byte[] manifest = next.toBytes();
@@ -81,8 +81,9 @@ final class ZooKeeperPointer implements EpochPointer {
         LatestEpoch.create(znode, manifest));
   }
 
+  /** Never between the two steps of a publish, whose second step it would make fail. */
   @Override
-  public void retireBefore(long epoch) throws IOException, DeposedException {
+  public synchronized void retireBefore(long epoch) throws IOException, DeposedException {
     Stat stat = new Stat();
     Pointer now = readAsLeader(stat);
     long target = Math.min(epoch, now.epoch());

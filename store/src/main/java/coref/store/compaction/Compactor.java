@@ -40,7 +40,7 @@ public final class Compactor {
    */
   public record Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20, 2.5, 1 / 3.0);
+    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20, 2.5, 0.25);
   }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */

@@ -95,8 +95,7 @@ public final class EpochLoop implements AutoCloseable {
             return;
           }
           LOG.warn("an attempt at an epoch failed, and will be repeated", e);
-          status = new Status(status.backlog, status.failuresInARow + 1, e.toString());
-          Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
+          pauseAfter(e);
         }
       }
     } catch (InterruptedException e) {
@@ -156,9 +155,14 @@ public final class EpochLoop implements AutoCloseable {
           throw new InterruptedException();
         }
         LOG.warn("epoch {} may or may not be published: {}", next.epoch(), e.toString());
-        Thread.sleep(FIRST_PAUSE_MILLIS);
+        pauseAfter(e);
       }
     }
+  }
+
+  private void pauseAfter(Exception failure) throws InterruptedException {
+    status = new Status(status.backlog, status.failuresInARow + 1, failure.toString());
+    Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
   }
 
   private void awaitWakeUp() throws InterruptedException {

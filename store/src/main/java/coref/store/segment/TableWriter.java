@@ -27,7 +27,7 @@ final class TableWriter implements AutoCloseable {
   /** The first blocks of a compressed table wait here until there are enough for a dictionary. */
   private final List<Sealed> waiting = new ArrayList<>();
 
-  private final ByteWriter sample = new ByteWriter();
+  private long waitingBytes;
   private byte[] dictionary = new byte[0];
   private ZstdCompressCtx compressor;
   private long last;
@@ -96,18 +96,17 @@ final class TableWriter implements AutoCloseable {
     byte[] bytes = block.toBytes();
     block.clear();
     waiting.add(new Sealed(bytes, last));
-    if (compressed && compressor == null) {
-      sample.raw(bytes, 0, Math.min(bytes.length, TextCodec.DICTIONARY_BYTES));
-      if (sample.size() < TextCodec.DICTIONARY_BYTES) {
-        return;
-      }
+    waitingBytes += bytes.length;
+    if (!compressed || compressor != null || waitingBytes >= TextCodec.LARGE_BYTES) {
+      writeWaiting();
     }
-    writeWaiting();
   }
 
   private void writeWaiting() throws IOException {
     if (compressed && compressor == null) {
-      dictionary = TextCodec.dictionary(sample.toBytes());
+      dictionary =
+          TextCodec.dictionary(
+              waiting.stream().map(Sealed::bytes).toList(), waitingBytes >= TextCodec.LARGE_BYTES);
       compressor = TextCodec.compressor(dictionary);
     }
     for (Sealed sealed : waiting) {
@@ -119,6 +118,7 @@ final class TableWriter implements AutoCloseable {
       index.add(out.position());
     }
     waiting.clear();
+    waitingBytes = 0;
   }
 
   @Override

@@ -2,43 +2,87 @@ package coref.store.segment;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
+import coref.model.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Compresses the blocks of a text table, each alone, with Zstandard and the table's dictionary.
  *
- * <p>Keys are hashes, so a table's first rows are a random sample of it, and they are the
- * dictionary. That needs no training, and costs little room: those rows then compress to nothing.
+ * <p>Keys are hashes, so a table's first rows are a random sample of it. A large table trains its
+ * dictionary on them. In a small one, where training would take longer than all the rest, they are
+ * the dictionary: that costs little room, since those rows then compress to nothing.
  */
 final class TextCodec {
-  static final int DICTIONARY_BYTES = 64 << 10;
+  /** A table is large from this many bytes on. */
+  static final int LARGE_BYTES = 4 << 20;
+
+  private static final int SAMPLE_BYTES = 1 << 20;
+  private static final int DICTIONARY_BYTES = 64 << 10;
+  private static final int FEWEST_TO_TRAIN_ON = 100;
   private static final int LEVEL = 3;
+
+  /** Making a context takes twice as long as decompressing a block. */
+  private static final Queue<ZstdDecompressCtx> IDLE = new ConcurrentLinkedQueue<>();
 
   private TextCodec() {}
 
-  /** The dictionary for a sample, as it is stored. */
-  static byte[] dictionary(byte[] sample) {
-    // The leading zero keeps a sample from looking like a trained dictionary.
-    byte[] content = new byte[1 + Math.min(sample.length, DICTIONARY_BYTES)];
-    System.arraycopy(sample, 0, content, 1, content.length - 1);
-    return Zstd.compress(content, LEVEL);
+  /** The dictionary for a table that begins with these blocks, as it is stored. */
+  static byte[] dictionary(List<byte[]> blocks, boolean large) {
+    byte[] trained = large ? train(blocks) : null;
+    if (trained != null) {
+      return Zstd.compress(trained, LEVEL);
+    }
+    // The leading zero keeps the rows from looking like a trained dictionary.
+    ByteWriter content = new ByteWriter().varint(0);
+    blocks.forEach(
+        block -> content.raw(block, 0, Math.min(block.length, DICTIONARY_BYTES - content.size())));
+    return Zstd.compress(content.toBytes(), LEVEL);
+  }
+
+  /** Null if the blocks teach nothing. */
+  private static byte[] train(List<byte[]> blocks) {
+    List<byte[]> sample = new ArrayList<>();
+    int room = SAMPLE_BYTES;
+    for (byte[] block : blocks) {
+      if (block.length <= Math.min(room, DICTIONARY_BYTES)) {
+        sample.add(block);
+        room -= block.length;
+      }
+    }
+    if (sample.size() < FEWEST_TO_TRAIN_ON) {
+      return null;
+    }
+    byte[] dictionary = new byte[DICTIONARY_BYTES];
+    long size = Zstd.trainFromBuffer(sample.toArray(byte[][]::new), dictionary);
+    return Zstd.isError(size) ? null : Arrays.copyOf(dictionary, (int) size);
   }
 
   static ZstdCompressCtx compressor(byte[] dictionary) {
-    return new ZstdCompressCtx().setLevel(LEVEL).loadDict(Zstd.decompress(dictionary));
+    return new ZstdCompressCtx()
+        .setLevel(LEVEL)
+        .setDictID(false)
+        .loadDict(Zstd.decompress(dictionary));
   }
 
   static ZstdDictDecompress decompressor(byte[] dictionary) {
     return new ZstdDictDecompress(Zstd.decompress(dictionary));
   }
 
-  static byte[] decompress(byte[] stored, ZstdDictDecompress decompressor) {
-    byte[] block = new byte[(int) Zstd.getFrameContentSize(stored)];
-    long size = Zstd.decompressFastDict(block, 0, stored, 0, stored.length, decompressor);
-    if (size != block.length) {
-      throw new CorruptSegmentException(
-          "a block of text does not decompress: " + Zstd.getErrorName(size));
+  static byte[] decompress(byte[] stored, ZstdDictDecompress dictionary) {
+    ZstdDecompressCtx idle = IDLE.poll();
+    ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx() : idle;
+    try {
+      return context
+          .loadDict(dictionary)
+          .decompress(stored, (int) Zstd.getFrameContentSize(stored));
+    } finally {
+      IDLE.add(context);
     }
-    return block;
   }
 }

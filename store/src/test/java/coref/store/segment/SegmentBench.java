@@ -57,6 +57,11 @@ final class SegmentBench {
                       == null);
           if (layers.get(LAYERS - 1).size() > 100) {
             measure("segments", SegmentBench::segments, table, layers, mentions, Path.of(args[1]));
+            if (table.kind() != Table.Kind.TEXT) {
+              Table asText = new Table(table.id(), table.name(), Table.Kind.TEXT);
+              measure(
+                  "compressed", SegmentBench::segments, asText, layers, mentions, Path.of(args[1]));
+            }
             measure("rocksdb", new RocksFormat(false), table, layers, mentions, Path.of(args[1]));
             measure(
                 "rocks-small", new RocksFormat(true), table, layers, mentions, Path.of(args[1]));

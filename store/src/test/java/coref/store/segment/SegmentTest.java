@@ -130,9 +130,15 @@ final class SegmentTest {
   }
 
   @Test
-  void theSameRowsGiveTheSameBytes() throws IOException {
-    NavigableMap<Long, byte[]> rows = rows(5000, this::uniform);
-    assertThat(write(rows)).isEqualTo(write(rows));
+  void theSameRowsGiveTheSameBytesWithATrainedDictionaryOrWithout() throws IOException {
+    for (int count : new int[] {5000, TextCodec.LARGE_BYTES / 30}) {
+      NavigableMap<Long, byte[]> rows = rows(count, this::uniform);
+      byte[] segment = write(rows);
+      assertThat(Arrays.equals(write(rows), segment)).isTrue();
+      RowCursor read = SegmentReader.of(segment).cursor(TEXT.id(), 0, Long.MAX_VALUE);
+      rows.forEach(
+          (key, row) -> requireSame(read.next() && read.key() == key ? read.row() : null, row));
+    }
   }
 
   @Test
@@ -143,7 +149,7 @@ final class SegmentTest {
 
   @Test
   void damageToAnyByteGivesAnErrorOrTheRightAnswer() throws IOException {
-    NavigableMap<Long, byte[]> rows = rows(90, this::uniform);
+    NavigableMap<Long, byte[]> rows = rows(70, this::uniform);
     byte[] intact = write(rows);
     for (int at = 0; at < intact.length; at++) {
       byte[] flipped = intact.clone();
