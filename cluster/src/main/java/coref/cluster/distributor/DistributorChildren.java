@@ -8,6 +8,7 @@ import java.util.Map;
 /** The processes of a node that resolve: its executor, and on a voter's node a candidate. */
 public final class DistributorChildren {
   private static final int EXECUTOR_PERCENT = 35;
+  private static final int DISTRIBUTOR_PERCENT = 18;
 
   /** Spark refuses to start in less than 450 MB. A candidate touches little of it. */
   private static final int MIN_HEAP_MB = 512;
@@ -21,15 +22,23 @@ public final class DistributorChildren {
    */
   public static List<Child> of(NodeConfig node, Class<?> candidateMain) {
     int executorMb = Math.max(MIN_HEAP_MB, node.memoryMb() * EXECUTOR_PERCENT / 100);
+    // A heap that starts small is collected in full, again and again, on its way up.
+    List<String> executorOptions =
+        List.of("-Xms" + executorMb + "m", "-Xmn" + executorMb / 5 + "m");
     // Otherwise Spark searches the network interfaces for an address of its own.
     Map<String, String> environment = Map.of("SPARK_LOCAL_IP", node.address().host());
     return List.of(
         new Child(
-            "executor", ExecutorMain.class, executorMb, List.of(), environment, members -> true),
+            "executor",
+            ExecutorMain.class,
+            executorMb,
+            executorOptions,
+            environment,
+            members -> true),
         new Child(
             "distributor",
             candidateMain,
-            Math.max(MIN_HEAP_MB, node.memoryMb() / 8),
+            Math.max(MIN_HEAP_MB, node.memoryMb() * DISTRIBUTOR_PERCENT / 100),
             List.of(),
             environment,
             members -> members.voters().contains(node.address())));

@@ -44,6 +44,10 @@ public final class NodeServer implements Deployment {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
   private static final Duration SUSPICION = Duration.ofSeconds(2);
+
+  /** An epoch's mail and writes, some 4 KB a mention, stay on the nodes' disks until it ends. */
+  private static final long BACKLOG_PER_SHARD = 50_000;
+
   private static final byte[] NOTHING = {};
 
   private final NodeConfig node;
@@ -87,9 +91,8 @@ public final class NodeServer implements Deployment {
   }
 
   private static Limits limits(NodeConfig node) {
-    return node.setting("backlog")
-        .map(mentions -> Limits.DEFAULT.withBacklogPerShard(Long.parseLong(mentions)))
-        .orElse(Limits.DEFAULT);
+    return Limits.DEFAULT.withBacklogPerShard(
+        node.setting("backlog").map(Long::parseLong).orElse(BACKLOG_PER_SHARD));
   }
 
   /** The one argument is the node's folder. */
