@@ -1,0 +1,1 @@
+"""An outside check of what coref promises. See ../README.md."""

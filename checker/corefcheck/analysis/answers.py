@@ -1,0 +1,96 @@
+"""The smaller promises of docs/api.md, on the form and the sense of answers."""
+
+import collections
+
+from ..record import Version
+from .history import Violation
+
+ALWAYS_ALLOWED = {None, 200, 503}
+ALSO_ALLOWED = {
+    "ingest": {429},
+    "mention": {404},
+    "entity": {404, 410},
+    "conflicts": {410},
+    "snapshot": {404, 410},
+    "assignments": {404, 410, 429},
+    "mentions": {404, 410, 429},
+}
+
+
+def statuses_are_documented(history):
+    for exchange in history.exchanges:
+        allowed = ALWAYS_ALLOWED | ALSO_ALLOWED.get(exchange["op"], set())
+        if "bad_line" in exchange:
+            allowed = (allowed | {400}) - {200}
+        if exchange["status"] not in allowed:
+            yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
+
+
+def errors_are_problem_documents(history):
+    for exchange in history.exchanges:
+        status, body = exchange["status"] or 0, exchange.get("body", {})
+        if status < 400:
+            continue
+        if not (exchange["content_type"] or "").startswith("application/problem+json") or body.get("status") != status:
+            yield Violation("api", f"the {status} is no problem document: {body}", exchange)
+        if status == 429 and not exchange["retry_after"]:
+            yield Violation("api", "a 429 without Retry-After", exchange)
+        if status == 400 and "bad_line" in exchange and [e["line"] for e in body.get("errors", [])] != [exchange["bad_line"]]:
+            yield Violation("api", f"line {exchange['bad_line']} was bad, and the answer is {body}", exchange)
+
+
+def answers_name_their_epoch(history):
+    for exchange in history.exchanges:
+        if exchange["op"] != "ingest" and exchange["status"] in (200, 404):
+            epoch = exchange.get("epoch")
+            if epoch is None or exchange.get("body", {}).get("epoch", epoch) != epoch or "unreadable" in exchange:
+                yield Violation("api", f"Coref-Epoch is {epoch}, and the body {str(exchange.get('body'))[:200]}", exchange)
+
+
+def acknowledgements_count_the_mentions(history):
+    for write in history.acknowledged:
+        if write["body"].get("acknowledged") != len(write["versions"]):
+            yield Violation("api", f"{len(write['versions'])} were sent, and the answer is {write['body']}", write)
+
+
+def entity_ids_keep_answering(history):
+    """The clients ask only for ids that they were given, and a retired id has a successor."""
+    for exchange in history.answered:
+        if exchange["op"] == "entity" and exchange["status"] == 404:
+            yield Violation("entity-ids", f"{exchange['id']} was given out, and is unknown in epoch {exchange['epoch']}", exchange)
+
+
+def searches_are_ordered_and_filtered(history):
+    for exchange in history.answers("search"):
+        entities = exchange["body"]["entities"]
+        scores = [entity["score"] for entity in entities]
+        if scores != sorted(scores, reverse=True) or len({entity["id"] for entity in entities}) != len(entities):
+            yield Violation("api", f"a search is out of order or repeats an entity: {scores}", exchange)
+        if any(entity["type"] != exchange["query"].get("type", entity["type"]) for entity in entities):
+            yield Violation("api", "a search gives another type than was asked for", exchange)
+
+
+def conflicts_are_real(history):
+    """A repeat is no conflict, however it was laid out."""
+    bodies = collections.Counter((version.id, version.revision) for version in history.first_sent)
+    for pages in history.listings("conflicts"):
+        listed = [(conflict, page) for page in pages for conflict in page["body"]["conflicts"]]
+        for conflict, page in listed:
+            rejected = Version(*conflict["rejected"])
+            real = rejected in history.first_sent and bodies[rejected.id, rejected.revision] > 1
+            if history.ours(rejected.id) and (not real or rejected == Version(*conflict["kept"])):
+                yield Violation("conflicts", f"{conflict} is no conflict that was sent", page)
+        count = history.snapshots.get(pages[0]["epoch"], {}).get("conflicts", len(listed))
+        if pages[-1]["body"]["next"] is None and count != len(listed):
+            yield Violation("conflicts", f"the snapshot has {count} conflicts, and {len(listed)} are listed", pages[-1])
+
+
+CHECKS = [
+    statuses_are_documented,
+    errors_are_problem_documents,
+    answers_name_their_epoch,
+    acknowledgements_count_the_mentions,
+    entity_ids_keep_answering,
+    searches_are_ordered_and_filtered,
+    conflicts_are_real,
+]

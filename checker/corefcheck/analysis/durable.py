@@ -1,0 +1,49 @@
+"""Promise 1: what was acknowledged is never lost, and fewer than three nodes acknowledge nothing."""
+
+import collections
+
+from ..record import Version
+from .history import Violation
+
+
+def nothing_acknowledged_is_lost(history):
+    if history.last_versions is None:
+        yield Violation("durable", "the last snapshot could not be read, so nothing is known to have survived", {})
+        return
+    for write in history.acknowledged:
+        if write.get("nudge"):
+            continue  # Sent only to bring on the last epoch, which need not hold it.
+        for version in write["versions"]:
+            held = history.last_versions.get(version.id)
+            if held is None or held.revision < version.revision:
+                yield Violation("durable", f"{version} was acknowledged, and the last snapshot has {held}", write)
+
+
+def no_conflict_is_dropped(history):
+    """Of the bodies acknowledged under one id and revision, all but the winner are listed."""
+    listings = [pages for pages in history.listings("conflicts") if pages[-1]["body"]["next"] is None]
+    if history.last_versions is None or not listings or listings[-1][0]["epoch"] < history.last_epoch:
+        return
+    rejected = {Version(*conflict["rejected"]) for page in listings[-1] for conflict in page["body"]["conflicts"]}
+    unlisted = collections.defaultdict(set)
+    for write in history.acknowledged:
+        for version in write["versions"]:
+            if version not in rejected and not write.get("nudge"):
+                unlisted[version.id, version.revision].add(version)
+    for (mention_id, revision), versions in unlisted.items():
+        held = history.last_versions.get(mention_id)
+        if held and held.revision == revision:
+            versions.add(held)
+        if len(versions) > 1:
+            detail = f"{sorted(versions)} conflict, and none is listed as rejected; the last snapshot has {held}"
+            yield Violation("conflicts", detail, listings[-1][-1])
+
+
+def fewer_than_three_acknowledge_nothing(history):
+    for fault in history.of("fault"):
+        for write in history.acknowledged:
+            if write["node"] in fault.get("under_three", []) and fault["start"] < write["start"] and write["end"] < fault["end"]:
+                yield Violation("durable", f"acknowledged while fewer than three nodes could be reached ({fault['kind']})", write)
+
+
+CHECKS = [nothing_acknowledged_is_lost, no_conflict_is_dropped, fewer_than_three_acknowledge_nothing]

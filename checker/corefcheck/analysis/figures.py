@@ -1,0 +1,57 @@
+"""What each fault cost the clients of the other nodes, against the figures that we aim for."""
+
+import itertools
+import statistics
+
+QUERIES = {"latest", "snapshot", "mention", "entity", "search", "conflicts", "backlog"}
+AFTERMATH = 5
+"""Seconds after its healing that still count towards a fault."""
+
+
+def measure(history, fault):
+    """Seconds, except for the counts of queries."""
+    start, end = fault["start"], fault["end"] + AFTERMATH
+    during = [exchange for exchange in history.exchanges if exchange["end"] >= start and exchange["start"] <= end]
+    elsewhere = [exchange for exchange in during if exchange["node"] not in fault["nodes"]]
+    queries = [exchange for exchange in elsewhere if exchange["op"] in QUERIES]
+    failed = [query for query in queries if query["status"] not in (200, 404, 410)]
+    latencies = sorted(query["end"] - query["start"] for query in queries) or [0]
+    # A query begun in the last moments may be answered after the healing, but no later for that.
+    cut_off = [e for e in during if e["node"] in fault.get("minority", []) and e["op"] in QUERIES and start < e["start"] < fault["end"]]
+    return {
+        "queries": len(queries),
+        "failed_queries": len(failed),
+        "failing_for": max(q["end"] for q in failed) - min(q["start"] for q in failed) if failed else 0,
+        "p99": latencies[int(0.99 * len(latencies))],
+        "ingest_pause": max((_ingest_pause(history, node, start, end) for node in {e["node"] for e in elsewhere}), default=0),
+        "epoch_delay": max(0, _longest_gap(history.first_seen.values(), start, end) - usual_epoch(history)),
+        "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
+    }
+
+
+def targets(fault):
+    """The most that each figure may be. They are set for the loss of one node, and for splits."""
+    limits = {"minority_wait": 3} if fault.get("minority") else {}
+    if not fault.get("one_node_lost"):
+        return limits
+    roles = fault.get("roles", [])
+    if "zookeeper-leader" in roles:
+        return {**limits, "failing_for": 10, "ingest_pause": 10, "epoch_delay": 60}
+    return {**limits, "failed_queries": 0, "p99": 1, "ingest_pause": 5, "epoch_delay": 60 if "distributor" in roles else 20}
+
+
+def usual_epoch(history):
+    gaps = [later - earlier for earlier, later in itertools.pairwise(history.first_seen.values())]
+    return statistics.median(gaps) if gaps else 0
+
+
+def _ingest_pause(history, node, start, end):
+    return _longest_gap((write["end"] for write in history.acknowledged if write["node"] == node), start, end)
+
+
+def _longest_gap(times, start, end):
+    """The longest wait between two of the times that overlaps the interval, however late it ends."""
+    times = sorted(times)
+    if not times or times[-1] < end:
+        times.append(end)
+    return max((later - earlier for earlier, later in itertools.pairwise(times) if later >= start and earlier <= end), default=0)

@@ -1,0 +1,185 @@
+"""The record, indexed for the checks."""
+
+import bisect
+import collections
+import functools
+import itertools
+import json
+import math
+import sys
+from typing import NamedTuple
+
+from ..record import Version
+
+REFUSED = range(400, 500)
+"""After any of these statuses, nothing was stored."""
+
+NOT_READ = object()
+"""The version in a sighting that shows the mention's entity but not its body."""
+
+
+class Violation(NamedTuple):
+    promise: str
+    detail: str
+    event: dict
+
+    def __str__(self):
+        when = f"at {self.event['end']:.2f} s" if "end" in self.event else "at the end"
+        where = f", {self.event['node']}{self.event['path'][:70]}" if "path" in self.event else ""
+        return f"{self.detail} ({when}{where})"
+
+
+class Sighting(NamedTuple):
+    """What one answer showed of one mention. The version is None if the mention was absent."""
+
+    id: str
+    version: object
+    entity: object
+    event: dict
+
+
+class Stream(NamedTuple):
+    """All slices of a snapshot's assignments or mentions, each of which ended cleanly."""
+
+    op: str
+    epoch: int
+    slices: list
+
+    @property
+    def event(self):
+        return self.slices[-1]
+
+
+class History:
+    def __init__(self, events, read_stream):
+        self._events = collections.defaultdict(list)
+        for event in events:
+            self._events[event["event"]].append(event)
+        self._read_stream = read_stream
+        self._parsed_lines = {}
+        self.run = self.of("run")[0]
+        self.exchanges = sorted(self.of("exchange"), key=lambda exchange: exchange["start"])
+        self.writes = [exchange for exchange in self.exchanges if exchange["op"] == "ingest"]
+        batches = {batch["number"]: [Version(*version) for version in batch["versions"]] for batch in self.of("batch")}
+        for write in self.writes:
+            write["versions"] = batches[write["batch"]]
+        self.acknowledged = [write for write in self.writes if write["status"] == 200]
+        self.answered = [e for e in self.exchanges if e["op"] != "ingest" and e["status"] in (200, 404) and "epoch" in e]
+        self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
+
+    def of(self, event):
+        return self._events[event]
+
+    def answers(self, *ops):
+        return [exchange for exchange in self.answered if exchange["op"] in ops and exchange["status"] == 200]
+
+    def ours(self, mention_id):
+        """A cluster may hold other mentions than this run's."""
+        return self.run["empty"] or mention_id.startswith(self.run["prefix"])
+
+    @functools.cached_property
+    def newest_reads(self):
+        """Answers that have to come from the newest epoch, in the order in which they began."""
+        return [exchange for exchange in self.answered if "pinned" not in exchange or _not_published(exchange)]
+
+    def newest_epoch_bound(self, time):
+        """No epoch above this one had been published at that time."""
+        starts, lowest_from = self._lowest_epochs
+        return lowest_from[bisect.bisect_left(starts, time)]
+
+    @functools.cached_property
+    def _lowest_epochs(self):
+        epochs = [read["epoch"] for read in self.newest_reads] + [math.inf]
+        return [read["start"] for read in self.newest_reads], list(itertools.accumulate(reversed(epochs), min))[::-1]
+
+    @functools.cached_property
+    def first_seen(self):
+        """When each epoch was first known to be published."""
+        seen = {}
+        for exchange in self.answered:
+            seen[exchange["epoch"]] = min(exchange["end"], seen.get(exchange["epoch"], math.inf))
+        return dict(sorted(seen.items()))
+
+    @functools.cached_property
+    def first_sent(self):
+        """When each version was first sent in a request that may have been stored."""
+        sent = {}
+        for write in self.writes:
+            if write["status"] not in REFUSED:
+                for version in write["versions"]:
+                    sent.setdefault(version, write["start"])
+        return sent
+
+    @functools.cached_property
+    def snapshots(self):
+        """The figures of each epoch, as first answered."""
+        return {exchange["epoch"]: exchange["body"] for exchange in reversed(self.answers("latest", "snapshot"))}
+
+    def listings(self, *ops):
+        """The pages or slices that were answered, a list for each listing."""
+        pages = collections.defaultdict(list)
+        for exchange in self.answers(*ops):
+            pages[exchange["listing"]].append(exchange)
+        return list(pages.values())
+
+    @functools.cached_property
+    def streams(self):
+        whole = [slices for slices in self.listings("assignments", "mentions") if len(slices) == slices[0]["parts"]]
+        return sorted((Stream(s[0]["op"], s[0]["pinned"], s) for s in whole), key=lambda stream: stream.epoch)
+
+    def read(self, stream):
+        """The stream's lines as sightings. They are not kept, because a run has millions."""
+        sightings = []
+        for part in stream.slices:
+            for line in self._read_stream(part["stream"]).splitlines():
+                if line not in self._parsed_lines:
+                    self._parsed_lines[line] = _parse(stream.op, line)
+                sightings.append(Sighting(*self._parsed_lines[line], part))
+        return sightings
+
+    @functools.cached_property
+    def sightings(self):
+        """What the answers other than streams showed, by epoch."""
+        found = collections.defaultdict(list)
+        for exchange in self.answered:
+            body, sightings = exchange.get("body"), found[exchange["epoch"]]
+            if exchange["op"] == "mention" and exchange["status"] == 404:
+                sightings.append(Sighting(exchange["id"], None, None, exchange))
+            elif exchange["op"] == "mention":
+                sightings.append(Sighting(exchange["id"], Version(*body["mention"]), body["entity"], exchange))
+            elif exchange["op"] == "entity" and exchange["status"] == 200:
+                sightings.extend(Sighting(v[0], Version(*v), body["id"], exchange) for v in body["mentions"])
+            elif exchange["op"] == "conflicts" and exchange["status"] == 200:
+                sightings.extend(Sighting(c["id"], Version(*c["kept"]), None, exchange) for c in body["conflicts"])
+        return found
+
+    def by_epoch(self):
+        """For each epoch in order: its number, its sightings, and its streams with theirs."""
+        for epoch in sorted({*self.sightings, *(stream.epoch for stream in self.streams)}):
+            streams = [(stream, self.read(stream)) for stream in self.streams if stream.epoch == epoch]
+            yield epoch, [*self.sightings.get(epoch, []), *(s for _, lines in streams for s in lines)], streams
+
+    @functools.cached_property
+    def last_versions(self):
+        """The version of each mention in the last snapshot, or None if that could not be read."""
+        for stream in self.streams:
+            if stream.op == "mentions" and stream.epoch == self.last_epoch:
+                return {sighting.id: sighting.version for sighting in self.read(stream)}
+        return None
+
+
+def _not_published(exchange):
+    """A 404 for a named epoch is a statement about the newest one."""
+    return exchange["status"] == 404 and exchange["epoch"] < exchange["pinned"]
+
+
+def _parse(op, line):
+    text = line.decode(errors="replace")
+    if op == "assignments":
+        mention_id, _, entity = text.partition("\t")
+        return sys.intern(mention_id), NOT_READ, sys.intern(entity)
+    try:
+        version = Version.of(json.loads(text))
+    except ValueError:
+        version = Version(text, 0, "unreadable", "")
+    return version.id, version, None

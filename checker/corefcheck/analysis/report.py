@@ -1,0 +1,73 @@
+"""The result of a run, as result.json and as text."""
+
+import collections
+import json
+
+from . import figures, violations
+from .history import History
+
+PROMISES = ["durable", "whole", "forward", "exact", "fresh", "progress", "conflicts", "retention", "entity-ids", "api", "overload", "security", "checker"]
+EXAMPLES = 5
+
+
+def analyse(record, outside_faults=()):
+    """Writes result.json beside the record. `outside_faults` were injected by others, in Unix time."""
+    history = History(record.events(), record.stream)
+    origin = history.run["unix_origin"]
+    history.of("fault").extend({**fault, "start": fault["start"] - origin, "end": fault["end"] - origin} for fault in outside_faults)
+    found = collections.defaultdict(list)
+    for violation in violations(history):
+        found[violation.promise].append(violation)
+    result = {
+        "seed": history.run["seed"],
+        "evidence": _evidence(history),
+        "violations": {promise: {"count": len(found[promise]), "first": [str(v) for v in found[promise][:EXAMPLES]]} for promise in PROMISES},
+        "faults_by_kind": dict(sorted(collections.Counter(fault["kind"] for fault in history.of("fault")).items())),
+        "faults": [_judged(history, fault) for fault in history.of("fault")],
+    }
+    (record.folder / "result.json").write_text(json.dumps(result, indent=1))
+    return result
+
+
+def broken(result):
+    return [promise for promise, found in result["violations"].items() if found["count"]]
+
+
+def text(result):
+    lines = [f"Seed {result['seed']}: " + ", ".join(f"{count:,} {name}" for name, count in result["evidence"].items()), ""]
+    if result["faults"]:
+        lines.append(f"{'at':>6} {'fault':<38}{'failed':>12}{'p99':>7}{'ingest':>8}{'epoch':>7}{'split':>7}  missed")
+        lines += [_fault_line(fault) for fault in result["faults"]]
+        lines += ["", "Faults by kind: " + ", ".join(f"{kind} {count}" for kind, count in result["faults_by_kind"].items()), ""]
+    for promise, found in result["violations"].items():
+        lines.append(f"{promise:<12}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
+        lines += [f"    {example}" for example in found["first"]]
+    failed = len(broken(result))
+    return "\n".join([*lines, "", f"{len(PROMISES) - failed} passed, {failed} failed"])
+
+
+def _evidence(history):
+    return {
+        "requests": len(history.exchanges),
+        "answered from a snapshot": len(history.answered),
+        "mentions acknowledged": sum(len(write["versions"]) for write in history.acknowledged),
+        "epochs": len(history.first_seen),
+        "whole streams": len(history.streams),
+        "exports verified": len(history.of("verify")),
+        "probes": len(history.of("probe")),
+        "faults": len(history.of("fault")),
+    }
+
+
+def _judged(history, fault):
+    measured, targets = figures.measure(history, fault), figures.targets(fault)
+    missed = [name for name, limit in targets.items() if measured[name] > limit]
+    return {**fault, "figures": measured, "targets": targets, "missed": missed}
+
+
+def _fault_line(fault):
+    f = fault["figures"]
+    return (
+        f"{fault['start']:6.0f} {fault['kind']:<38}{f['failed_queries']:>6}/{f['queries']:<5}{f['p99']:7.2f}"
+        f"{f['ingest_pause']:8.1f}{f['epoch_delay']:7.1f}{f['minority_wait']:7.1f}  {' '.join(fault['missed'])}"
+    )

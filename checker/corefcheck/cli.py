@@ -1,0 +1,111 @@
+"""Checks from the outside that coref keeps its promises. Exits with 1 if one is broken."""
+
+import argparse
+import json
+import math
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from . import runs
+from .analysis import report
+from .clients.workload import Load
+from .faults import catalogue
+from .lab import sandbox
+from .record import Record
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def main():
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    arguments = _parser().parse_args()
+    return arguments.command(arguments)
+
+
+def _parser():
+    parser = argparse.ArgumentParser(prog="check", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def command(name, action, description, parents=()):
+        formatter = argparse.ArgumentDefaultsHelpFormatter
+        added = commands.add_parser(name, help=description, description=description, parents=parents, formatter_class=formatter)
+        added.set_defaults(command=action)
+        return added
+
+    run = argparse.ArgumentParser(add_help=False)
+    run.add_argument("--out", type=Path, help="a new folder for the record, the logs and the result; else a temporary one")
+    run.add_argument("--seed", type=int, default=1, help="decides what is sent, and which faults strike where")
+    run.add_argument("--coref", type=Path, default=ROOT / "coref", help="the command")
+    run.add_argument("--base", type=int, default=Load.base, help="mentions sent at the start")
+    run.add_argument("--mentions", type=int, default=Load.mentions, help="a second, in all")
+    run.add_argument("--queries", type=int, default=Load.queries, help="a second, in all")
+    run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")
+    run.add_argument("--patience", type=int, default=300, help='seconds after which "eventually" has failed')
+
+    local = command("local", _local, "starts a cluster on this machine and injects faults", [run])
+    local.add_argument("--nodes", type=int, default=8, help="five or more")
+    local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
+    local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
+    local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
+    local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
+
+    remote = command("remote", _remote, "checks a running service; the admin or write token is in COREF_TOKEN", [run])
+    remote.add_argument("urls", nargs="+", help="every node")
+    remote.add_argument("--seconds", type=float, default=120, help="how long the clients run")
+    remote.add_argument("--retention", type=int, default=600, help="the service's setting, in seconds")
+
+    analyse = command("analyse", _analyse, "judges a record again")
+    analyse.add_argument("folder", type=Path)
+    analyse.add_argument("--faults", type=Path, help="faults that others injected: see README.md")
+
+    command("kinds", lambda _: print("\n".join(catalogue.KINDS)), "lists the kinds of fault")
+    return parser
+
+
+def _local(arguments):
+    plan = catalogue.matching(arguments.kinds.split(","))
+    if arguments.faults:
+        plan = catalogue.shuffled(plan, arguments.faults, random.Random(arguments.seed))
+    if sandbox.INSIDE not in os.environ:
+        # The first use builds, and that may need the network.
+        subprocess.run([arguments.coref, "--version"], check=True, stdout=subprocess.DEVNULL)
+    sandboxed = not arguments.no_namespaces and sandbox.enter()
+    if not sandboxed:
+        print("No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.", flush=True)
+    return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed)
+
+
+def _remote(arguments):
+    if "COREF_TOKEN" not in os.environ:
+        raise SystemExit("Set COREF_TOKEN to the service's write or admin token.")
+    urls = [url.rstrip("/") for given in arguments.urls for url in given.split(",")]
+    return _run(runs.remote, arguments, urls=urls, token=os.environ["COREF_TOKEN"], retention=arguments.retention)
+
+
+def _run(run, arguments, **more):
+    folder = (arguments.out or Path(tempfile.mkdtemp(prefix="coref-check-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    if any(folder.iterdir()):
+        raise SystemExit(f"{folder} is not empty. Give --out a new folder.")
+    print(f"Seed {arguments.seed}; the record goes to {folder}", flush=True)
+    record = Record(folder)
+    load = Load(arguments.base, arguments.mentions, arguments.queries, arguments.export_every)
+    coref = [str(arguments.coref.resolve())]
+    run(record, coref, load, seed=arguments.seed, patience=arguments.patience, seconds=arguments.seconds, **more)
+    return _judge(record)
+
+
+def _analyse(arguments):
+    lines = arguments.faults.read_text().splitlines() if arguments.faults else []
+    return _judge(Record(arguments.folder), [json.loads(line) for line in lines if line.strip()])
+
+
+def _judge(record, outside_faults=()):
+    result = report.analyse(record, outside_faults)
+    print(report.text(result))
+    return 1 if report.broken(result) else 0

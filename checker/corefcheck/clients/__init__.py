@@ -1,0 +1,1 @@
+"""Clients that use the service at once and record all. They judge nothing."""

@@ -1,0 +1,82 @@
+"""One HTTP request, and its entry in the record."""
+
+import http.client
+import json
+from urllib.parse import urlsplit
+
+from ..record import Version
+
+
+class Api:
+    """Sends each request on a connection of its own, so that no failure is left over from an earlier fault."""
+
+    def __init__(self, record, token):
+        self.record = record
+        self.token = token
+
+    def call(self, url, op, path, data=None, timeout=10, stream=False, **notes):
+        """Returns the recorded exchange. Its status is None if no whole answer came.
+
+        `notes` say what was asked, for the analysis. Among them, `pinned` is the epoch that the path
+        or the cursor names.
+        """
+        exchange = {"op": op, "node": url, "path": path, **notes, "status": None, "start": self.record.now()}
+        try:
+            response, body = request(url, path, self.token, data, timeout)
+            exchange["end"] = self.record.now()
+            exchange.update(self._answer(response, body, stream))
+        except (OSError, http.client.HTTPException) as failure:
+            exchange.update(end=self.record.now(), error=repr(failure)[:200])
+        return self.record.add("exchange", **exchange)
+
+    def _answer(self, response, body, stream):
+        answer = {"status": response.status}
+        if (epoch := response.getheader("Coref-Epoch")) is not None:
+            answer["epoch"] = int(epoch)
+        if gateway := response.getheader("Coref-Gateway"):
+            answer["gateway"] = gateway
+        if response.status >= 400:
+            answer.update(content_type=response.getheader("Content-Type"), retry_after=response.getheader("Retry-After"))
+        if stream and response.status == 200:
+            return {**answer, "stream": self.record.keep_stream(body)}
+        try:
+            return {**answer, "body": _condensed(json.loads(body))}
+        except ValueError:
+            return {**answer, "body": {}, "unreadable": repr(body[:200])}
+
+
+def request(url, path, token=None, data=None, timeout=10):
+    """One request that is not recorded: the response and its body."""
+    address = urlsplit(url)
+    connect = http.client.HTTPSConnection if address.scheme == "https" else http.client.HTTPConnection
+    connection = connect(address.netloc, timeout=timeout)
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    if data is not None:
+        headers["Content-Type"] = "application/x-ndjson"
+    try:
+        connection.request("GET" if data is None else "POST", path, data, headers)
+        response = connection.getresponse()
+        return response, response.read()
+    finally:
+        connection.close()
+
+
+def status_of(url, path, token=None, data=None, timeout=5):
+    """The status of one request that is not recorded, or None."""
+    try:
+        return request(url, path, token, data, timeout)[0].status
+    except (OSError, http.client.HTTPException):
+        return None
+
+
+def _condensed(body):
+    """The body with each mention as a Version, which keeps the record small."""
+    body.pop("report", None)
+    if "mention" in body:
+        body["mention"] = Version.of(body["mention"])
+    if isinstance(body.get("mentions"), list):
+        body["mentions"] = [Version.of(mention) for mention in body["mentions"]]
+    if isinstance(body.get("conflicts"), list):
+        for conflict in body["conflicts"]:
+            conflict.update(kept=Version.of(conflict["kept"]), rejected=Version.of(conflict["rejected"]))
+    return body

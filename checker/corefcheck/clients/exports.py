@@ -1,0 +1,32 @@
+"""`coref export` and `coref verify`, as a user runs them."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+
+def export_and_verify(api, coref, urls, epoch):
+    """Whether an export was made. One that `verify` rejects is kept in the run's folder."""
+    record = api.record
+    folder = Path(tempfile.mkdtemp(prefix=f"export-{epoch}-", dir=record.folder))
+    environment = {**os.environ, "COREF_TOKEN": api.token, "COREF_JAVA_OPTS": "-XX:TieredStopAtLevel=1"}
+
+    def run(*arguments):
+        return subprocess.run([*coref, *map(str, arguments)], env=environment, capture_output=True, text=True)
+
+    exported = run("export", "--url", ",".join(urls), "--out", folder, "--epoch", epoch, "--retry-for", 20)
+    if exported.returncode != 0:
+        record.add("export-failed", epoch=epoch, end=record.now(), output=exported.stderr[-500:])
+        shutil.rmtree(folder)
+        return False
+    verified = run("verify", "--threads", 2, folder)
+    snapshot = json.loads((folder / "snapshot.json").read_text())
+    snapshot.pop("report", None)
+    output = (verified.stdout + verified.stderr)[-1000:]
+    record.add("verify", epoch=epoch, end=record.now(), exit=verified.returncode, output=output, snapshot=snapshot)
+    if verified.returncode == 0:
+        shutil.rmtree(folder)
+    return True

@@ -1,0 +1,140 @@
+"""All clients together, from the first mention to the reading of the last snapshot."""
+
+import random
+import threading
+import time
+from dataclasses import asdict, dataclass
+
+from ..waiting import spawn, wait_for
+from .exports import export_and_verify
+from .readers import Readers
+from .writers import Writers
+
+WRITE_EVERY = 0.4
+STREAM_EVERY = 8
+
+
+@dataclass(frozen=True)
+class Load:
+    """Rates are for the whole cluster, a second. Intervals are in seconds."""
+
+    base: int = 3000
+    mentions: int = 100
+    queries: int = 80
+    export_every: int = 60
+
+
+class Workload:
+    def __init__(self, api, coref, load, seed, patience):
+        self.api = api
+        self.record = api.record
+        self.urls = []
+        self.prefix = f"check-{seed}-{int(time.time()):x}-"
+        self.writers = Writers(api, self.prefix)
+        self.readers = Readers(api, self.writers, self.urls)
+        self._coref = coref
+        self._load = load
+        self._seed = seed
+        self._patience = patience
+        self._rng = random.Random(seed)
+        self._stopped = threading.Event()
+        self._threads = []
+        self._next_epoch = 0
+        self._share = 1
+        self._due = None
+
+    def start(self, urls, retention):
+        first = wait_for(lambda: self._latest(urls), self._patience)
+        if not first:
+            raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
+        self._next_epoch = first["epoch"]
+        facts = {"prefix": self.prefix, "seed": self._seed, "retention": retention, "load": asdict(self._load)}
+        self.record.add("run", **facts, empty=first["mentions"] == 0, unix_origin=time.time() - self.record.now())
+        for _ in range(0, self._load.base, 1000):
+            self.writers.send(self._rng.choice(urls), self.writers.new_batch(self._rng, 1000))
+        self._share = 1 / len(urls)
+        for url in urls:
+            self.add_node(url)
+        self._repeat("epochs", 1, self._read_every_epoch)
+        self._repeat("streams", STREAM_EVERY, self._stream)
+        self._repeat("exports", self._load.export_every, self._export)
+
+    def add_node(self, url):
+        self.urls.append(url)
+        size = max(1, round(self._load.mentions * self._share * WRITE_EVERY))
+        self._repeat(f"write {url}", WRITE_EVERY, lambda rng: self.writers.step(rng, url, size), url)
+
+        def ask(rng):
+            # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
+            spawn(self.record, self.readers.step, random.Random(rng.random()), url)
+
+        self._repeat(f"read {url}", 1 / (self._load.queries * self._share), ask, url)
+
+    def remove_node(self, url):
+        self.urls.remove(url)
+
+    def finish(self):
+        """With all faults healed: stops the clients, waits for the search to settle, and reads everything."""
+        self._stopped.set()
+        for thread in self._threads:
+            thread.join()
+        last = wait_for(self._quiet_snapshot, self._patience)
+        if not self.record.probe("progress", last, "after the last write, epochs come until one is settled, and then stop"):
+            return
+        rng, epoch = self._rng, last["epoch"]
+        self._read_every_epoch(rng)
+        readings = {
+            "assignments": lambda: self.readers.stream(rng, "assignments", epoch),
+            "mentions": lambda: self.readers.stream(rng, "mentions", epoch),
+            "conflicts": lambda: self.readers.conflicts(rng, rng.choice(self.urls)),
+            "export": lambda: export_and_verify(self.api, self._coref, self.urls, epoch),
+        }
+        for name, reading in readings.items():
+            self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
+        self.record.add("last", epoch=epoch)
+
+    def _quiet_snapshot(self):
+        """A settled snapshot that must hold all that was acknowledged, and that no other follows."""
+        before = self._latest(self.urls)
+        if not before:
+            return None
+        if self._due is None:
+            self._due = before["epoch"] + 2
+        if before["epoch"] < self._due:
+            # Epochs stop when nothing waits, and E+2 is the first that is promised.
+            self.writers.send(self._rng.choice(self.urls), self.writers.new_batch(self._rng, 1), nudge=True)
+            wait_for(lambda: (self._latest(self.urls) or before)["epoch"] > before["epoch"], 20)
+            return None
+        time.sleep(5)
+        return before if before["settled"] and self._latest(self.urls) == before else None
+
+    def _latest(self, urls):
+        exchange = self.readers.latest(self._rng, self._rng.choice(urls))
+        return exchange["body"] if exchange["status"] == 200 else None
+
+    def _repeat(self, name, interval, step, url=None):
+        def loop(rng):
+            pause = interval
+            while not self._stopped.wait(pause) and (url is None or url in self.urls):
+                began = time.monotonic()
+                step(rng)
+                pause = max(0, interval * rng.uniform(0.5, 1.5) - (time.monotonic() - began))
+
+        self._threads.append(spawn(self.record, loop, random.Random(f"{self._seed} {name}")))
+
+    def _read_every_epoch(self, rng):
+        while self._next_epoch <= self.readers.newest:
+            if self.readers.snapshot(rng.choice(self.urls), self._next_epoch)["status"] not in (200, 404, 410):
+                return
+            self._next_epoch += 1
+
+    def _stream(self, rng):
+        epoch = max(0, self.readers.newest - rng.choice([0, 0, 0, 1, 3]))
+        began = time.monotonic()
+        for what in rng.choice([["assignments"], ["assignments", "assignments"], ["assignments", "mentions"]]):
+            self.readers.stream(rng, what, epoch)
+        # Streams of a large snapshot must not become most of the load.
+        self._stopped.wait(min(30, 3 * (time.monotonic() - began)))
+
+    def _export(self, rng):
+        export_and_verify(self.api, self._coref, rng.sample(self.urls, len(self.urls)), self.readers.newest)

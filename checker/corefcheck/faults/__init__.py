@@ -1,0 +1,1 @@
+"""Faults for a cluster on this machine. catalogue.py lists them."""

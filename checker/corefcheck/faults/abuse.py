@@ -1,0 +1,98 @@
+"""Clients that send too much, too slowly, or never read."""
+
+import contextlib
+import random
+import socket
+import threading
+import time
+
+from ..lab.cluster import MEMORY_MB
+from ..waiting import spawn
+
+FLOOD_SECONDS = 20
+FLOOD_BATCH = 1000
+
+
+def overload(scene):
+    """Offers mentions as fast as the nodes answer, and ignores Retry-After."""
+    cluster, writers, record = scene.cluster, scene.workload.writers, scene.record
+    statuses, done = [], threading.Event()
+
+    def flood(url, rng):
+        while not done.is_set():
+            batch = writers.new_batch(rng, FLOOD_BATCH)
+            while not done.wait(0.03):
+                statuses.append(writers.send(url, batch)["status"])
+                if statuses[-1] == 200:
+                    break
+
+    def resolved():
+        return scene.expect("the status is answered", cluster.status)["snapshot"]["mentions"]
+
+    before, peak = resolved(), 0
+    with scene.fault(cluster.nodes):
+        threads = [spawn(record, flood, node.url, random.Random(scene.rng.random())) for node in cluster.nodes * 2]
+        deadline = time.monotonic() + FLOOD_SECONDS
+        while time.monotonic() < deadline:
+            peak = max(peak, *(node.memory_mb() for node in cluster.nodes))
+            time.sleep(0.5)
+        done.set()
+        for thread in threads:
+            thread.join()
+    times = len(statuses) * FLOOD_BATCH / max(1, resolved() - before)
+    scene.say(f"offered {times:.0f} times what was resolved; {statuses.count(429)} refusals; at most {peak} MB a node")
+    record.probe("checker", times >= 10, f"the overload is tenfold ({times:.0f})")
+    record.probe("overload", 429 in statuses, "an overload gets 429s")
+    record.probe("overload", peak <= MEMORY_MB, f"a node stays within its {MEMORY_MB} MB ({peak})")
+
+
+def slow_requests(scene):
+    """More idle connections than a node keeps, headers and bodies that trickle, and replies that nobody reads."""
+    node = scene.holder("node")
+    authorized = f"Host: x\r\nAuthorization: Bearer {scene.cluster.token}\r\n"
+    post = f"POST /v1/mentions HTTP/1.1\r\n{authorized}"
+    stream = f"GET /v1/snapshots/{scene.workload.readers.newest}/mentions HTTP/1.1\r\n{authorized}\r\n"
+    openings = [""] * 4200 + ["GET /v1/search HTTP/1.1\r\nX-Slow: "] * 300 + [stream] * 80
+    openings += [f"{post}Content-Length: {30 << 20}\r\n\r\n"] * 100
+    with contextlib.ExitStack() as connections, scene.fault([]):
+        for opening in openings:
+            with contextlib.suppress(OSError):
+                connection = connections.enter_context(socket.create_connection((node.host, node.port), timeout=5))
+                connection.sendall(opening.encode())
+        began = scene.record.now()
+        scene.outlast()
+        # After two minutes the node closes them anyway, and the others would have starved until then.
+        scene.record.probe("security", scene.record.now() - began < 110, "slow requests do not starve the rest")
+
+
+def oversized_requests(scene):
+    node = scene.holder("node")
+    post = f"POST /v1/mentions HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {scene.cluster.token}\r\n".encode()
+    mebibyte = b"\n" * (1 << 20)
+    requests = {
+        "a body of 40 MiB": (post + b"Content-Length: %d\r\n\r\n" % (40 << 20), mebibyte, {413}),
+        "an endless chunked body": (post + b"Transfer-Encoding: chunked\r\n\r\n", b"100000\r\n" + mebibyte + b"\r\n", {413, 429}),
+        "an endless header": (b"GET /healthz HTTP/1.1\r\nX: ", b"x" * (1 << 20), {400, 431}),
+        "an endless path": (b"GET /", b"x" * (1 << 20), {400, 414}),
+    }
+    with scene.fault([]):
+        for what, (head, piece, refusals) in requests.items():
+            status = _send_endlessly(node, head, piece)
+            scene.record.probe("security", status in {*refusals, "closed"}, f"{what} is refused ({status})")
+        scene.outlast()
+
+
+def _send_endlessly(node, head, piece):
+    """The status, "closed" if the connection was closed without one, or "no answer"."""
+    with socket.create_connection((node.host, node.port), timeout=60) as connection:
+        with contextlib.suppress(OSError):
+            connection.sendall(head)
+            for _ in range(40):
+                connection.sendall(piece)
+        try:
+            reply = connection.recv(100).split()
+            return int(reply[1]) if reply else "closed"
+        except TimeoutError:
+            return "no answer"
+        except OSError:
+            return "closed"

@@ -1,0 +1,88 @@
+"""Every kind of fault by name, and the seeded choice among them."""
+
+import fnmatch
+from functools import partial
+from typing import Callable, NamedTuple
+
+from . import abuse, operations, outages, security, storage
+
+
+class Kind(NamedTuple):
+    inject: Callable
+    needs: str = ""
+
+
+def _outages():
+    roles = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor"]
+    for role in roles:
+        yield f"kill-{role}", Kind(partial(outages.outage, harm=outages.kill_role, role=role))
+        yield f"pause-{role}", Kind(partial(outages.outage, harm=outages.pause_role, role=role))
+        yield f"block-{role}", Kind(partial(outages.outage, harm=outages.block_role, role=role), "namespaces")
+    yield "kill-supervisor", Kind(partial(outages.outage, harm=outages.kill_role, role="supervisor"))
+    harms = {"kill": outages.kill_node, "pause": outages.pause_node}
+    harms.update(cut=outages.cut_node, deafen=outages.deafen_node, mute=outages.mute_node)
+    for verb, harm in harms.items():
+        for role in ("node", "zookeeper-leader", "distributor"):
+            name = f"{verb}-node" if role == "node" else f"{verb}-node-of-{role}"
+            yield name, Kind(partial(outages.outage, harm=harm, role=role), "namespaces" if harm in outages.CUTS else "")
+    for moment in ("mid-round", "before-publishing", "after-publishing"):
+        yield f"deposed-distributor-{moment}", Kind(partial(outages.outage, harm=outages.pause_role, role="distributor", moment=moment))
+
+
+KINDS = {
+    **dict(_outages()),
+    "two-at-once": Kind(outages.two_at_once),
+    "split": Kind(outages.split, "namespaces"),
+    "broken-link": Kind(outages.broken_link, "namespaces"),
+    "only-two-left": Kind(outages.only_two_left),
+    "only-two-bookies": Kind(outages.only_two_bookies),
+    "kill-all": Kind(outages.kill_all),
+    "empty-disk": Kind(storage.empty_disk),
+    "two-empty-disks": Kind(partial(storage.empty_disk, count=2)),
+    "old-disk": Kind(storage.old_disk),
+    "voter-with-empty-disk": Kind(partial(storage.forgetful_voter, empty=True), "namespaces"),
+    "voter-with-old-disk": Kind(partial(storage.forgetful_voter, empty=False), "namespaces"),
+    "corrupt-segments": Kind(partial(storage.corrupt_segments, while_running=False)),
+    "corrupt-segments-in-use": Kind(partial(storage.corrupt_segments, while_running=True)),
+    "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
+    "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
+    "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
+    "full-disk": Kind(storage.full_disk, "loop devices"),
+    "slow-disk": Kind(storage.slow_disk, "loop devices"),
+    "clocks-apart": Kind(operations.clocks_apart, "libfaketime"),
+    "add-and-drain": Kind(operations.add_and_drain),
+    "refit-and-kill": Kind(operations.refit_and_kill),
+    "overload": Kind(abuse.overload),
+    "slow-requests": Kind(abuse.slow_requests),
+    "oversized-requests": Kind(abuse.oversized_requests),
+    "strangers": Kind(security.strangers),
+}
+
+
+def lacking(name, cluster):
+    """What this kind needs and the cluster lacks, or None."""
+    has = {
+        "": True,
+        "namespaces": cluster.network.can_cut,
+        "loop devices": cluster.has_images,
+        "libfaketime": operations.FAKETIME,
+        "six nodes": len(cluster.nodes) >= 6,
+    }
+    return None if has[KINDS[name].needs] else KINDS[name].needs
+
+
+def matching(patterns):
+    names = []
+    for pattern in patterns:
+        if not (found := fnmatch.filter(KINDS, pattern)):
+            raise SystemExit(f"No kind of fault matches {pattern!r}. `check kinds` lists them.")
+        names += found
+    return names
+
+
+def shuffled(names, count, rng):
+    """Each kind once before any comes again. Overloads come last, since they leave every later stream long."""
+    plan = []
+    while len(plan) < count:
+        plan += rng.sample(names, len(names))
+    return sorted(plan[:count], key=lambda name: name == "overload")

@@ -1,0 +1,151 @@
+"""Roles and nodes that are killed, paused or cut off. No disk is harmed."""
+
+import contextlib
+import signal
+import time
+
+from .moments import MOMENTS, await_moment
+
+PROCESS_OF = {"zookeeper-leader": "voter", "node": None}
+
+
+@contextlib.contextmanager
+def kill_role(scene, node, role):
+    """The node's supervisor starts a role again; the supervisor itself is for an operator to start."""
+    process = PROCESS_OF.get(role, role)
+    scene.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGKILL, process))
+    yield
+    if role == "supervisor":
+        node.kill()
+        node.start()
+
+
+@contextlib.contextmanager
+def pause_role(scene, node, role):
+    process = PROCESS_OF.get(role, role)
+    scene.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGSTOP, process))
+    try:
+        yield
+    finally:
+        node.signal(signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def block_role(scene, node, role):
+    """The role's own ports hear nothing from other nodes, while the rest of its node is well."""
+    process = PROCESS_OF.get(role, role)
+    ports = scene.expect(f"the {role} listens", lambda: [port for _, port, owner in node.listening() if owner == process])
+    with scene.cluster.network.dropping((scene.cluster.others(node), [node], ports)):
+        yield
+
+
+@contextlib.contextmanager
+def kill_node(_scene, node, _role):
+    node.kill()
+    try:
+        yield
+    finally:
+        node.start()
+
+
+def pause_node(scene, node, _role):
+    return pause_role(scene, node, "node")
+
+
+def cut_node(scene, node, _role):
+    others = scene.cluster.others(node)
+    return scene.cluster.network.dropping(([node], others), (others, [node]))
+
+
+def deafen_node(scene, node, _role):
+    return scene.cluster.network.dropping((scene.cluster.others(node), [node]))
+
+
+def mute_node(scene, node, _role):
+    return scene.cluster.network.dropping(([node], scene.cluster.others(node)))
+
+
+CUTS = (cut_node, deafen_node, mute_node)
+
+
+def outage(scene, harm, role, moment=None):
+    """One harm to one holder of the role. Mostly it ends only after the cluster has moved on."""
+    node = scene.holder(role)
+    leading = scene.leading_roles(node)
+    brief = moment is None and scene.rng.random() < 0.15
+    notes = {"moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
+    if harm in CUTS:
+        notes.update(minority=[node], under_three=[node])
+    if harm in (kill_node, pause_node, *CUTS):
+        notes.update(one_node_lost=not brief, roles=leading)
+    with harm(scene, node, role), scene.fault([node], **notes):
+        if brief:
+            time.sleep(scene.rng.uniform(0.5, 6))
+        else:
+            scene.outlast(node)
+
+
+def two_at_once(scene):
+    harms = [kill_node, pause_node, kill_role, pause_role, *(CUTS if scene.cluster.network.can_cut else [])]
+    roles = [scene.rng.choice(["distributor", "zookeeper-leader"]), scene.rng.choice(["bookie", "server", "executor"])]
+    first = scene.holder(roles[0])
+    second = scene.rng.choice(scene.cluster.others(first))
+    chosen = scene.rng.choices(harms, k=2)
+    what = [f"{harm.__name__} {role}" for harm, role in zip(chosen, roles)]
+    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
+    with chosen[0](scene, first, roles[0]), chosen[1](scene, second, roles[1]):
+        with scene.fault([first, second], moment=moment, what=what):
+            scene.outlast(first, second)
+
+
+def split(scene):
+    """The distributor and ZooKeeper's leader end up on a side of two, which still hear each other."""
+    leaders = [scene.holder("distributor"), scene.holder("zookeeper-leader"), *scene.any_nodes(2)]
+    minority = list(dict.fromkeys(leaders))[:2]
+    majority = scene.cluster.others(*minority)
+    with scene.cluster.network.dropping((minority, majority), (majority, minority)):
+        with scene.fault(minority, minority=minority, under_three=minority):
+            scene.outlast(*minority)
+
+
+def broken_link(scene):
+    """The distributor's node and one other do not hear each other. Both hear all the rest."""
+    first = scene.holder("distributor")
+    second = scene.rng.choice(scene.cluster.others(first))
+    with scene.cluster.network.dropping(([first], [second]), ([second], [first])), scene.fault([first, second]):
+        scene.outlast(first, second)
+
+
+def only_two_left(scene):
+    dead = scene.any_nodes(len(scene.cluster.nodes) - 2)
+    _kill_together(dead)
+    with scene.fault(scene.cluster.nodes, under_three=scene.cluster.others(*dead)):
+        time.sleep(8)
+    for node in dead:
+        node.start()
+
+
+def only_two_bookies(scene):
+    """ZooKeeper is well, so only the count of copies can refuse a write."""
+    with contextlib.ExitStack() as paused:
+        for node in scene.any_nodes(len(scene.cluster.nodes) - 2):
+            paused.enter_context(pause_role(scene, node, "bookie"))
+        with scene.fault(scene.cluster.nodes, under_three=scene.cluster.nodes):
+            time.sleep(10)
+
+
+def kill_all(scene):
+    nodes = scene.cluster.nodes
+    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
+    _kill_together(nodes)
+    with scene.fault(nodes, moment=moment):
+        time.sleep(1)
+    for node in nodes:
+        node.start()
+
+
+def _kill_together(nodes):
+    for node in nodes:
+        node.signal(signal.SIGKILL)
+    for node in nodes:
+        node.kill()

@@ -1,0 +1,82 @@
+"""What every fault needs: recording it, holding it, and waiting for the cluster to recover."""
+
+import contextlib
+import sys
+import time
+
+from ..waiting import wait_for
+
+
+class Stuck(Exception):
+    """The cluster did not do in time what it has to. That is recorded, and no further fault is injected."""
+
+
+class Scene:
+    def __init__(self, cluster, workload, patience):
+        self.cluster = cluster
+        self.workload = workload
+        self.record = workload.record
+        self.rng = None
+        self.patience = patience
+        self.kind = "start"
+
+    def say(self, text):
+        print(f"{self.record.now():7.1f} s  {time.strftime('%H:%M:%S')}  {text}", file=sys.stderr, flush=True)
+
+    @contextlib.contextmanager
+    def fault(self, nodes, **notes):
+        """Enter it once the harm is done, and leave it before the healing: all in between is under the fault.
+
+        The notes are for the analysis; README.md describes them.
+        """
+        start = self.record.now()
+        self.say(f"{self.kind}: {' '.join(node.name for node in nodes)} {notes.get('moment', '')}")
+        lists = {name: [node.url for node in notes[name]] for name in ("minority", "under_three") if name in notes}
+        try:
+            yield
+        finally:
+            urls = [node.url for node in nodes]
+            self.record.add("fault", kind=self.kind, start=start, end=self.record.now(), nodes=urls, **{**notes, **lists})
+
+    def expect(self, what, condition, promise="progress"):
+        value = wait_for(condition, self.patience, every=0.2)
+        if not self.record.probe(promise, value, f"{self.kind}: {what}"):
+            raise Stuck(f"{what}: not within {self.patience} s. Status: {self.cluster.status()}")
+        return value
+
+    def expect_progress(self, nodes, epochs=2):
+        """Each of the nodes acknowledges, and epochs are published. The first of them may have been under way."""
+        since, epoch = self.record.now(), self.workload.readers.newest
+        acknowledged_at = self.workload.writers.acknowledged_at
+        self.expect("epochs keep coming", lambda: self.workload.readers.newest >= epoch + epochs)
+        for node in nodes:
+            self.expect(f"{node.name} acknowledges", lambda node=node: acknowledged_at.get(node.url, 0) > since)
+
+    def outlast(self, *victims):
+        """Holds a fault until the other nodes have carried on without its victims, and a little longer."""
+        self.expect_progress(self.cluster.others(*victims))
+        time.sleep(self.rng.uniform(0, 3))
+
+    def recover(self):
+        self.expect("every node runs and is ready", lambda: all(n.running for n in self.cluster.nodes) and self.cluster.ready())
+        self.expect_progress(self.cluster.nodes, epochs=1)
+
+    def expect_copies(self, nodes=None):
+        """Before a disk is lost: the promises do not cover the loss of more copies than there are."""
+        self.expect("copies and voters are rebuilt", lambda: self.cluster.has_all_copies(nodes or self.cluster.nodes))
+
+    def any_nodes(self, count):
+        return self.rng.sample(self.cluster.nodes, count)
+
+    def holder(self, role):
+        """A node that has the role now."""
+        if role == "distributor":
+            return self.expect("a distributor is elected", self.cluster.distributor)
+        if role == "zookeeper-leader":
+            return self.expect("ZooKeeper has a leader", self.cluster.zookeeper_leader)
+        if role == "voter":
+            return self.rng.choice(self.expect("there are voters", self.cluster.voters))
+        return self.rng.choice(self.cluster.nodes)
+
+    def leading_roles(self, node):
+        return [role for role in ("distributor", "zookeeper-leader") if self.holder(role) is node]

@@ -1,0 +1,71 @@
+"""Ports, tokens and secrets."""
+
+import os
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+from ..clients.api import status_of
+from .strangers import APPROACHES, reply_to
+
+READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
+READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
+NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
+
+
+def strangers(scene):
+    """Approaches every port of every node in every protocol. The cluster must also survive that."""
+    record = scene.record
+
+    def approach_all(node, protocol, port, role):
+        where = f"{protocol} port {port} ({role} of {node.name})"
+        record.probe("security", protocol == "tcp", f"{where} is one that this check can speak to")
+        for approach in APPROACHES:
+            if not (port == node.port and approach.name == "HTTP"):
+                reply = reply_to(approach, node.host, port)
+                record.probe("security", not approach.served(reply), f"{where} refuses {approach.name}: {reply[:200]}")
+
+    sockets = [(node, *socket) for node in scene.cluster.nodes for socket in node.listening()]
+    record.probe("checker", len(sockets) >= 3 * len(scene.cluster.nodes), f"the nodes' ports are found ({len(sockets)})")
+    with scene.fault([]), ThreadPoolExecutor(len(sockets)) as pool:
+        list(pool.map(lambda socket: approach_all(*socket), sockets))
+        _tokens(scene)
+
+
+def _tokens(scene):
+    cluster, url = scene.cluster, scene.holder("node").url
+    read, write = _lesser_tokens(cluster)
+    cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
+    cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
+    for path, data, token, wanted in cases:
+        status = status_of(url, f"/v1/{path}", token, data, timeout=60)
+        scene.record.probe("security", status == wanted, f"/v1/{path} gives {wanted} to a token without the right ({status})")
+
+
+def secrets_on_command_lines(cluster, record):
+    lines = [line for node in cluster.nodes for line in node.command_lines().values()]
+    record.probe("security", not any(_shows_secret(line, [cluster.secret, cluster.token]) for line in lines), "no command line has a secret")
+
+
+def secrets_in_logs(cluster, record):
+    """Once the cluster has stopped, and its logs are saved."""
+    known = [cluster.secret, cluster.token, *_lesser_tokens(cluster)]
+    logs = [path for path in (cluster.folder / "logs").rglob("*") if path.is_file()]
+    texts = ((path, path.read_text(errors="replace")) for path in logs)
+    leaks, starved = [], []
+    for path, text in texts:
+        if _shows_secret(text, known):
+            leaks.append(str(path))
+        if "OutOfMemoryError" in text:
+            starved.append(str(path))
+    record.probe("security", not leaks, f"none of {len(logs)} logs has a secret {leaks}")
+    record.probe("overload", not starved, f"no process ran out of memory {starved}")
+
+
+def _shows_secret(text, known):
+    return any(secret in text for secret in known) or NAMED_SECRET.search(text)
+
+
+def _lesser_tokens(cluster):
+    environment = {**os.environ, "COREF_TOKEN": cluster.token}
+    return [subprocess.check_output([*cluster.coref, "token", role], env=environment, text=True).strip() for role in ("read", "write")]

@@ -1,0 +1,169 @@
+"""Disks that are lost, old, corrupt, full, slow or without power."""
+
+import contextlib
+import shutil
+import signal
+import threading
+import time
+
+from ..lab.sandbox import sh
+from ..waiting import spawn
+from .moments import MOMENTS, await_moment
+
+
+def empty_disk(scene, count=1):
+    """Two at once leave one copy of three, and so show that there were three."""
+    scene.expect_copies()
+    victims = [scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))]
+    victims += scene.rng.sample(scene.cluster.others(*victims), count - 1)
+    for node in victims:
+        node.signal(signal.SIGKILL)
+    with scene.fault(victims):
+        for node in victims:
+            node.kill()
+            node.wipe()
+        time.sleep(scene.rng.uniform(0, 5))
+    for node in victims:
+        node.start()
+
+
+def old_disk(scene):
+    scene.expect_copies()
+    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    copy = _copy_disk(scene, node)
+    scene.expect_progress(scene.cluster.nodes, epochs=4)
+    node.kill()
+    with scene.fault([node]):
+        _restore(node, copy)
+    node.start()
+
+
+def forgetful_voter(scene, empty):
+    """Two voters fall behind. A third forgets what they missed, and joins them: a majority that must not serve."""
+    cluster = scene.cluster
+    scene.expect_copies()
+    forgetful, *behind = scene.rng.sample(scene.expect("there are voters", cluster.voters), 3)
+    copy = None if empty else _copy_disk(scene, forgetful)
+    ahead = cluster.others(forgetful, *behind)
+    with cluster.network.dropping((behind, ahead), (ahead, behind)):
+        with cluster.network.dropping((behind, [forgetful]), ([forgetful], behind)):
+            scene.outlast(*behind)
+            forgetful.kill()
+        _restore(forgetful, copy)
+        with cluster.network.dropping((ahead, [forgetful]), ([forgetful], ahead)), scene.fault(cluster.nodes):
+            forgetful.start()
+            time.sleep(25)
+
+
+def corrupt_segments(scene, while_running):
+    node = scene.holder("node")
+    if not while_running:
+        node.kill()
+    with scene.fault([node]):
+        for segment in sorted((node.folder / "segments").glob("*.segment")):
+            with contextlib.suppress(FileNotFoundError), open(segment, "r+b") as file:
+                size = file.seek(0, 2)
+                if not while_running and scene.rng.random() < 0.2:
+                    file.truncate(size // 2)
+                    continue
+                for position in scene.rng.sample(range(size), min(size, scene.rng.choice([1, 1, 20]))):
+                    file.seek(position)
+                    flipped = file.read(1)[0] ^ 1 << scene.rng.randrange(8)
+                    file.seek(position)
+                    file.write(bytes([flipped]))
+        if while_running:
+            scene.outlast()
+        else:
+            node.start()
+
+
+def three_gone_for_good(scene):
+    """One after another, ZooKeeper's leader first. New machines take their addresses only afterwards."""
+    cluster, gone = scene.cluster, []
+    scene.expect_copies()
+    for role in ("zookeeper-leader", "distributor", "voter"):
+        node = scene.holder(role)
+        leading = scene.leading_roles(node)
+        node.kill()
+        gone.append(node)
+        with scene.fault(gone, one_node_lost=True, roles=leading):
+            node.wipe()
+            scene.outlast(*gone)
+            scene.expect_copies(cluster.others(*gone))
+    for node in gone:
+        node.start()
+
+
+def power_loss(scene, count=None):
+    nodes = scene.any_nodes(count or len(scene.cluster.nodes))
+    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
+    # Stopped first: a process that sees its disk fail is another fault.
+    for node in nodes:
+        node.signal(signal.SIGSTOP)
+    with scene.fault(nodes, moment=moment):
+        for node in nodes:
+            node.disk.cut_power()
+        for node in nodes:
+            node.kill()
+            node.disk.power_on()
+    for node in nodes:
+        node.start()
+
+
+def full_disk(scene):
+    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    try:
+        with _again_and_again(scene, node.disk.fill, pause=0.2), scene.fault([node]):
+            time.sleep(10)
+            scene.outlast(node)
+    finally:
+        node.disk.unfill()
+
+
+def slow_disk(scene):
+    """The disk stands still for two seconds at a time."""
+    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+
+    def stall():
+        with node.disk.frozen():
+            time.sleep(2)
+
+    with _again_and_again(scene, stall, pause=0.1), scene.fault([node]):
+        time.sleep(5)
+        scene.outlast(node)
+
+
+@contextlib.contextmanager
+def _again_and_again(scene, action, pause):
+    done = threading.Event()
+
+    def loop():
+        action()
+        while not done.wait(pause):
+            action()
+
+    thread = spawn(scene.record, loop)
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+def _copy_disk(scene, node):
+    """As a snapshot of the volume would be: of one moment, with the node running."""
+    copy = scene.cluster.folder / "disks" / "copy"
+    node.signal(signal.SIGSTOP)
+    try:
+        time.sleep(0.1)
+        sh("cp", "-a", "--sparse=always", node.folder, copy)
+    finally:
+        node.signal(signal.SIGCONT)
+    return copy
+
+
+def _restore(node, copy):
+    node.wipe()
+    if copy:
+        sh("cp", "-a", copy, node.folder)
+        shutil.rmtree(copy)

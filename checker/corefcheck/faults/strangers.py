@@ -1,0 +1,86 @@
+"""A peer without the secret, speaking each protocol that a node's ports might understand."""
+
+import contextlib
+import re
+import socket
+import struct
+from typing import Callable, NamedTuple
+
+
+class Approach(NamedTuple):
+    """What a stranger sends, a message at a time, and how a reply shows that it was served."""
+
+    name: str
+    messages: list
+    served: Callable
+
+
+def _framed(payload):
+    return struct.pack(">i", len(payload)) + payload
+
+
+def _frames(reply):
+    while len(reply) >= 4 and 0 <= (length := struct.unpack(">i", reply[:4])[0]) <= len(reply) - 4:
+        yield reply[4 : 4 + length]
+        reply = reply[4 + length :]
+
+
+def _spark(kind, payload):
+    return struct.pack(">qb", len(payload) + 9, kind) + payload
+
+
+def _utf(text):
+    return struct.pack(">H", len(text)) + text
+
+
+_ZOOKEEPER_SESSION = _framed(struct.pack(">iqiq", 0, 0, 10_000, 0) + _framed(bytes(16)) + b"\0")
+_ZOOKEEPER_LIST_ROOT = _framed(struct.pack(">ii", 7, 8) + _framed(b"/") + b"\0")
+# From a made-up server with a high id, which is looking for a leader. A voter that takes it answers with its vote.
+_ELECTION = struct.pack(">qq", -65536, 2**62) + _framed(b"127.0.0.1:1") + _framed(struct.pack(">iqqqqii", 0, 2**62, 0, 1, 0, 2, 0))
+_FOLLOWER_INFO = struct.pack(">iq", 11, 0) + _framed(struct.pack(">qiq", 2**62, 0x10000, 0)) + struct.pack(">i", -1)
+_BOOKIE_READ = _framed(struct.pack(">BBHqq", 2, 2, 0, 1, 0))
+_BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
+_SPARK_ASK = b"\0\0" + _utf(b"endpoint-verifier") + bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
+
+APPROACHES = [
+    Approach("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], lambda reply: re.match(rb"HTTP/1\.. [23]", reply)),
+    *(
+        Approach(f"ZooKeeper's {word}", [word.encode()], lambda reply: re.search(rb"Zookeeper version|SessionTracker|dataDir=|Environment:|zk_", reply))
+        for word in ("srvr", "stat", "dump", "conf", "envi", "mntr")
+    ),
+    Approach(
+        "a ZooKeeper listing",
+        [_ZOOKEEPER_SESSION, _ZOOKEEPER_LIST_ROOT],
+        lambda reply: any(frame[:4] == struct.pack(">i", 7) and frame[12:16] == bytes(4) for frame in _frames(reply)),
+    ),
+    Approach("a ZooKeeper vote", [_ELECTION], lambda reply: b"server." in reply),
+    Approach("a ZooKeeper follower", [_FOLLOWER_INFO], lambda reply: reply[:4] == struct.pack(">i", 17)),
+    Approach(
+        "a BookKeeper read",
+        [_BOOKIE_READ],
+        lambda reply: any(frame[1:2] == b"\2" and frame[4:8] in [struct.pack(">i", found) for found in (0, 1, 2)] for frame in _frames(reply)),
+    ),
+    Approach("BookKeeper's disk figures", [_BOOKIE_INFO], lambda reply: bytes.fromhex("0803 1008 1801 1000") in reply),
+    Approach(
+        "a Spark call",
+        [_spark(3, struct.pack(">q", 1) + _framed(_SPARK_ASK))],
+        lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not re.search(rb"(?i)auth|sasl|challenge", reply)),
+    ),
+    Approach(
+        "a Spark download",
+        [_spark(6, _framed(b"/jars/x"))],
+        lambda reply: reply[8:9] == b"\7" or (reply[8:9] == b"\x08" and not re.search(rb"(?i)auth", reply)),
+    ),
+]
+
+
+def reply_to(approach, host, port):
+    reply = b""
+    with contextlib.suppress(OSError), socket.create_connection((host, port), timeout=2) as connection:
+        for message in approach.messages:
+            connection.sendall(message)
+            reply += connection.recv(65536)
+        connection.settimeout(0.3)
+        while len(reply) < 65536 and (more := connection.recv(65536)):
+            reply += more
+    return reply

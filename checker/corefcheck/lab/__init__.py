@@ -1,0 +1,1 @@
+"""A cluster on this machine, with a network and disks that can be made to fail."""

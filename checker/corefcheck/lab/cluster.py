@@ -1,0 +1,118 @@
+"""The nodes together, set up as docs/deploy.md says."""
+
+import hashlib
+import hmac
+import http.client
+import itertools
+import json
+import random
+import secrets
+
+from ..clients.api import request, status_of
+from .disks import Folder, Image
+from .network import Loopback, Namespaces
+from .node import Node
+
+MEMORY_MB = 4096
+RETENTION = 60
+"""Short, so that segments and logs are collected while faults strike."""
+BACKLOG = 1000
+"""For each shard. Low, so that an overload reaches it in seconds."""
+
+
+class Cluster:
+    def __init__(self, coref, folder, size, sandboxed):
+        self.coref = coref
+        self.folder = folder
+        self.network = Namespaces() if sandboxed else Loopback()
+        self.has_images = sandboxed and Image.available(folder)
+        self.secret = secrets.token_hex(32)
+        self.token = hmac.new(self.secret.encode(), b"token/admin", hashlib.sha256).hexdigest()
+        self._size = size
+        self._numbers = itertools.count(1)
+        self.nodes = []
+
+    def __enter__(self):
+        (self.folder / "secret").touch(mode=0o600)
+        (self.folder / "secret").write_text(self.secret)
+        self.nodes = [self._new_node() for _ in range(self._size)]
+        self._seeds = ",".join(f"{node.host}:{node.port}" for node in self.nodes[:5])
+        for node in self.nodes:
+            self._start(node)
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes:
+            node.kill()
+        for node in list(self.nodes):
+            self.remove(node)
+
+    def add(self):
+        node = self._new_node()
+        self.nodes.append(node)
+        self._start(node)
+        return node
+
+    def remove(self, node):
+        node.kill()
+        node.save_logs()
+        node.disk.remove()
+        self.nodes.remove(node)
+
+    def others(self, *nodes):
+        return [node for node in self.nodes if node not in nodes]
+
+    def ready(self):
+        return all(status_of(node.url, "/readyz") == 200 for node in self.nodes)
+
+    def status(self, among=None):
+        """GET /v1/status from any node that answers it, or an empty one."""
+        nodes = [node for node in among or self.nodes if node.running]
+        for node in random.sample(nodes, len(nodes)):
+            try:
+                response, body = request(node.url, "/v1/status", self.token, timeout=5)
+                if response.status == 200:
+                    return json.loads(body)
+            except (OSError, http.client.HTTPException):
+                continue
+        return {}
+
+    def distributor(self):
+        return self._named((self.status().get("distributor") or {}).get("leader"))
+
+    def zookeeper_leader(self):
+        return self._named(self.status().get("zookeeper_leader"))
+
+    def voters(self):
+        return [node for entry in self.status().get("nodes", []) if entry["voter"] and (node := self._named(entry["id"]))]
+
+    def has_all_copies(self, nodes):
+        """Whether the cluster says that all is on three of these nodes, and that its voters are among them."""
+        status = self.status(nodes)
+        voters = {entry["id"] for entry in status.get("nodes", []) if entry["voter"]}
+        enough_voters = len(voters) >= (5 if len(nodes) >= 5 else 3) and voters <= {node.name for node in nodes}
+        return enough_voters and status.get("short_of_copies") == 0
+
+    def _named(self, name):
+        return next((node for node in self.nodes if name in (node.name, f"{node.host}:{node.port}")), None)
+
+    def _new_node(self):
+        number = next(self._numbers)
+        disk = (Image if self.has_images else Folder)(self.folder / "disks" / f"node{number}")
+        return Node(f"node{number}", self.network.place(number), disk, self.folder / "logs")
+
+    def _start(self, node):
+        options = {
+            "--id": node.name,
+            "--dir": node.folder,
+            "--host": node.host,
+            "--port": node.port,
+            "--seeds": self._seeds,
+            "--secret-file": self.folder / "secret",
+            "--shards": 2 * self._size,
+            "--cores": 1,
+            "--memory": MEMORY_MB,
+        }
+        settings = ["--set", f"retention-seconds={RETENTION}", "--set", f"backlog={BACKLOG}"]
+        node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
+        node.start()

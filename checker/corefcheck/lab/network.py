@@ -1,0 +1,71 @@
+"""Where nodes listen, and what comes between them."""
+
+import contextlib
+import itertools
+import os
+import random
+import socket
+
+from .sandbox import sh
+
+PORTS_OF_A_NODE = 16
+
+
+class Namespaces:
+    """A network namespace for each node, on one bridge. Clients sit on the bridge, and always reach all."""
+
+    can_cut = True
+
+    def __init__(self):
+        self._cuts = itertools.count()
+        self._ip("link set lo up", "link add name lab type bridge", "addr add 10.200.0.254/24 dev lab", "link set lab up")
+
+    def place(self, number):
+        """The node's host, its first port, and the words that run a command on it."""
+        name, host = f"node{number}", f"10.200.0.{number}"
+        self._ip(f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}", f"link set {name} master lab up")
+        sh("ip", "-n", name, "-batch", "-", stdin=f"link set lo up\naddr add {host}/24 dev eth0\nlink set eth0 up\n")
+        return host, 7700, ["nsenter", f"--net=/run/netns/{name}"]
+
+    @contextlib.contextmanager
+    def dropping(self, *flows):
+        """Loses every packet of each flow: (sending nodes, receiving nodes), and optionally the ports."""
+        table = f"bridge cut{next(self._cuts)}"
+        rules = "".join(self._rule(*flow) for flow in flows)
+        sh("nft", "-f", "-", stdin=f"table {table} {{\n chain c {{\n type filter hook forward priority 0;\n{rules} }}\n}}\n")
+        try:
+            yield
+        finally:
+            sh("nft", f"delete table {table}")
+
+    @staticmethod
+    def _rule(senders, receivers, ports=()):
+        def among(values):
+            return "{ " + ", ".join(map(str, values)) + " }"
+
+        to_ports = f"tcp dport {among(ports)}" if ports else ""
+        return f"ip saddr {among(n.host for n in senders)} ip daddr {among(n.host for n in receivers)} {to_ports} drop\n"
+
+    @staticmethod
+    def _ip(*commands):
+        sh("ip", "-batch", "-", stdin="\n".join(commands) + "\n")
+
+
+class Loopback:
+    """For machines where namespaces cannot be made: all nodes on 127.0.0.1, and no partitions."""
+
+    can_cut = False
+
+    def __init__(self):
+        self._next = 17000 + PORTS_OF_A_NODE * random.Random(os.getpid()).randrange(100)
+
+    def place(self, _number):
+        while not all(self._free(port) for port in range(self._next, self._next + PORTS_OF_A_NODE)):
+            self._next += PORTS_OF_A_NODE
+        self._next += PORTS_OF_A_NODE
+        return "127.0.0.1", self._next - PORTS_OF_A_NODE, []
+
+    @staticmethod
+    def _free(port):
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) != 0

@@ -1,0 +1,57 @@
+"""A whole run: on a cluster of our own with faults, or on one that is given."""
+
+import math
+import random
+import resource
+import time
+
+from .clients.api import Api
+from .clients.workload import Workload
+from .faults import catalogue, security
+from .faults.scene import Scene, Stuck
+from .lab.cluster import RETENTION, Cluster
+from .waiting import wait_for
+
+
+def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, seconds=math.inf):
+    """Injects the faults of the plan in turn, and starts none after `seconds`."""
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with Cluster(coref, record.folder, nodes, sandboxed) as cluster:
+        workload = Workload(Api(record, cluster.token), coref, load, seed, patience)
+        scene = Scene(cluster, workload, patience)
+        if not wait_for(cluster.ready, patience):
+            raise SystemExit(f"The cluster did not start. Its logs are in {record.folder / 'logs'}.")
+        workload.start([node.url for node in cluster.nodes], RETENTION)
+        try:
+            scene.expect_progress(cluster.nodes, epochs=3)
+            for number, name in enumerate(plan):
+                if record.now() > seconds:
+                    break
+                if lack := catalogue.lacking(name, cluster):
+                    scene.say(f"{name} is SKIPPED: it needs {lack}")
+                    continue
+                scene.kind, scene.rng = name, random.Random(f"{seed} {number}")
+                catalogue.KINDS[name].inject(scene)
+                scene.recover()
+        except Stuck as stuck:
+            scene.say(f"STUCK after {scene.kind}: {stuck}")
+            for node in cluster.nodes:
+                if not node.running:
+                    node.kill()
+                    node.start()
+        security.secrets_on_command_lines(cluster, record)
+        workload.finish()
+    security.secrets_in_logs(cluster, record)
+
+
+def remote(record, coref, load, *, seed, urls, token, retention, patience, seconds):
+    """Runs the clients for that long. Faults are for others to inject, and to heal in the end."""
+    workload = Workload(Api(record, token), coref, load, seed, patience)
+    workload.start(urls, retention)
+    end = record.now() + seconds
+    while (left := end - record.now()) > 0:
+        time.sleep(min(10, left))
+        silent = [url for url in urls if workload.writers.acknowledged_at.get(url, 0) < record.now() - 5]
+        print(f"{record.now():7.1f} s  epoch {workload.readers.newest}; acknowledging nothing: {silent}", flush=True)
+    workload.finish()
