@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import runs
+from . import planted, runs
 from .analysis import report
 from .clients.workload import Load
 from .faults import catalogue
@@ -33,12 +33,16 @@ def _parser():
 
     def command(name, action, description, parents=()):
         formatter = argparse.ArgumentDefaultsHelpFormatter
-        added = commands.add_parser(name, help=description, description=description, parents=parents, formatter_class=formatter)
+        added = commands.add_parser(
+            name, help=description, description=description, parents=parents, formatter_class=formatter
+        )
         added.set_defaults(command=action)
         return added
 
     run = argparse.ArgumentParser(add_help=False)
-    run.add_argument("--out", type=Path, help="a new folder for the record, the logs and the result; else a temporary one")
+    run.add_argument(
+        "--out", type=Path, help="a new folder for the record, the logs and the result; else a temporary one"
+    )
     run.add_argument("--seed", type=int, default=1, help="decides what is sent, and which faults strike where")
     run.add_argument("--coref", type=Path, default=ROOT / "coref", help="the command")
     run.add_argument("--base", type=int, default=Load.base, help="mentions sent at the start")
@@ -63,6 +67,10 @@ def _parser():
     analyse.add_argument("folder", type=Path)
     analyse.add_argument("--faults", type=Path, help="faults that others injected: see README.md")
 
+    plant = command("planted", _planted, "plants a bug for each promise in a copy of the tree, and expects to catch it")
+    plant.add_argument("promises", nargs="*", default=list(planted.FAULTS_THAT_SHOW_IT))
+    plant.add_argument("--out", type=Path, help="a new folder for the runs; else a temporary one")
+
     command("kinds", lambda _: print("\n".join(catalogue.KINDS)), "lists the kinds of fault")
     return parser
 
@@ -76,7 +84,10 @@ def _local(arguments):
         subprocess.run([arguments.coref, "--version"], check=True, stdout=subprocess.DEVNULL)
     sandboxed = not arguments.no_namespaces and sandbox.enter()
     if not sandboxed:
-        print("No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.", flush=True)
+        print(
+            "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
+            flush=True,
+        )
     return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed)
 
 
@@ -87,11 +98,25 @@ def _remote(arguments):
     return _run(runs.remote, arguments, urls=urls, token=os.environ["COREF_TOKEN"], retention=arguments.retention)
 
 
-def _run(run, arguments, **more):
-    folder = (arguments.out or Path(tempfile.mkdtemp(prefix="coref-check-"))).resolve()
+def _planted(arguments):
+    folder = _new_folder(arguments.out)
+    missed = [promise for promise in arguments.promises if not planted.is_caught(promise, folder)]
+    for promise in arguments.promises:
+        print(f"The planted bug in {promise}: {'MISSED' if promise in missed else 'caught'}")
+    print(f"{len(arguments.promises) - len(missed)} passed, {len(missed)} failed")
+    return 1 if missed else 0
+
+
+def _new_folder(given):
+    folder = (given or Path(tempfile.mkdtemp(prefix="coref-check-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
         raise SystemExit(f"{folder} is not empty. Give --out a new folder.")
+    return folder
+
+
+def _run(run, arguments, **more):
+    folder = _new_folder(arguments.out)
     print(f"Seed {arguments.seed}; the record goes to {folder}", flush=True)
     record = Record(folder)
     load = Load(arguments.base, arguments.mentions, arguments.queries, arguments.export_every)

@@ -8,5 +8,9 @@ CHECKS = [*durable.CHECKS, *whole.CHECKS, *forward.CHECKS, *exact.CHECKS, *fresh
 
 def violations(history):
     found = [violation for check in CHECKS for violation in check(history)]
-    found += [Violation(probe["promise"], f"not so: {probe['detail']}", probe) for probe in history.of("probe") if not probe["held"]]
+    found += [
+        Violation(probe["promise"], f"not so: {probe['detail']}", probe)
+        for probe in history.of("probe")
+        if not probe["held"]
+    ]
     return found

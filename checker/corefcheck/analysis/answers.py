@@ -35,7 +35,11 @@ def errors_are_problem_documents(history):
             yield Violation("api", f"the {status} is no problem document: {body}", exchange)
         if status == 429 and not exchange["retry_after"]:
             yield Violation("api", "a 429 without Retry-After", exchange)
-        if status == 400 and "bad_line" in exchange and [e["line"] for e in body.get("errors", [])] != [exchange["bad_line"]]:
+        if (
+            status == 400
+            and "bad_line" in exchange
+            and [e["line"] for e in body.get("errors", [])] != [exchange["bad_line"]]
+        ):
             yield Violation("api", f"line {exchange['bad_line']} was bad, and the answer is {body}", exchange)
 
 
@@ -44,7 +48,9 @@ def answers_name_their_epoch(history):
         if exchange["op"] != "ingest" and exchange["status"] in (200, 404):
             epoch = exchange.get("epoch")
             if epoch is None or exchange.get("body", {}).get("epoch", epoch) != epoch or "unreadable" in exchange:
-                yield Violation("api", f"Coref-Epoch is {epoch}, and the body {str(exchange.get('body'))[:200]}", exchange)
+                yield Violation(
+                    "api", f"Coref-Epoch is {epoch}, and the body {str(exchange.get('body'))[:200]}", exchange
+                )
 
 
 def acknowledgements_count_the_mentions(history):
@@ -57,7 +63,9 @@ def entity_ids_keep_answering(history):
     """The clients ask only for ids that they were given, and a retired id has a successor."""
     for exchange in history.answered:
         if exchange["op"] == "entity" and exchange["status"] == 404:
-            yield Violation("entity-ids", f"{exchange['id']} was given out, and is unknown in epoch {exchange['epoch']}", exchange)
+            yield Violation(
+                "entity-ids", f"{exchange['id']} was given out, and is unknown in epoch {exchange['epoch']}", exchange
+            )
 
 
 def searches_are_ordered_and_filtered(history):

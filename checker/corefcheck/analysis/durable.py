@@ -42,8 +42,14 @@ def no_conflict_is_dropped(history):
 def fewer_than_three_acknowledge_nothing(history):
     for fault in history.of("fault"):
         for write in history.acknowledged:
-            if write["node"] in fault.get("under_three", []) and fault["start"] < write["start"] and write["end"] < fault["end"]:
-                yield Violation("durable", f"acknowledged while fewer than three nodes could be reached ({fault['kind']})", write)
+            if (
+                write["node"] in fault.get("under_three", [])
+                and fault["start"] < write["start"]
+                and write["end"] < fault["end"]
+            ):
+                yield Violation(
+                    "durable", f"acknowledged while fewer than three nodes could be reached ({fault['kind']})", write
+                )
 
 
 CHECKS = [nothing_acknowledged_is_lost, no_conflict_is_dropped, fewer_than_three_acknowledge_nothing]

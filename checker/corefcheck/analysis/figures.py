@@ -17,13 +17,19 @@ def measure(history, fault):
     failed = [query for query in queries if query["status"] not in (200, 404, 410)]
     latencies = sorted(query["end"] - query["start"] for query in queries) or [0]
     # A query begun in the last moments may be answered after the healing, but no later for that.
-    cut_off = [e for e in during if e["node"] in fault.get("minority", []) and e["op"] in QUERIES and start < e["start"] < fault["end"]]
+    cut_off = [
+        e
+        for e in during
+        if e["node"] in fault.get("minority", []) and e["op"] in QUERIES and start < e["start"] < fault["end"]
+    ]
     return {
         "queries": len(queries),
         "failed_queries": len(failed),
         "failing_for": max(q["end"] for q in failed) - min(q["start"] for q in failed) if failed else 0,
         "p99": latencies[int(0.99 * len(latencies))],
-        "ingest_pause": max((_ingest_pause(history, node, start, end) for node in {e["node"] for e in elsewhere}), default=0),
+        "ingest_pause": max(
+            (_ingest_pause(history, node, start, end) for node in {e["node"] for e in elsewhere}), default=0
+        ),
         "epoch_delay": max(0, _longest_gap(history.first_seen.values(), start, end) - usual_epoch(history)),
         "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
     }
@@ -37,7 +43,13 @@ def targets(fault):
     roles = fault.get("roles", [])
     if "zookeeper-leader" in roles:
         return {**limits, "failing_for": 10, "ingest_pause": 10, "epoch_delay": 60}
-    return {**limits, "failed_queries": 0, "p99": 1, "ingest_pause": 5, "epoch_delay": 60 if "distributor" in roles else 20}
+    return {
+        **limits,
+        "failed_queries": 0,
+        "p99": 1,
+        "ingest_pause": 5,
+        "epoch_delay": 60 if "distributor" in roles else 20,
+    }
 
 
 def usual_epoch(history):
@@ -54,4 +66,7 @@ def _longest_gap(times, start, end):
     times = sorted(times)
     if not times or times[-1] < end:
         times.append(end)
-    return max((later - earlier for earlier, later in itertools.pairwise(times) if later >= start and earlier <= end), default=0)
+    return max(
+        (later - earlier for earlier, later in itertools.pairwise(times) if later >= start and earlier <= end),
+        default=0,
+    )

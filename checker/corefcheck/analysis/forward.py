@@ -47,4 +47,9 @@ def epochs_are_retained(history):
                     yield Violation("retention", f"epoch {exchange['pinned']} is gone before its time", exchange)
 
 
-CHECKS = [no_answer_is_older_than_an_earlier_one, a_named_epoch_is_the_one_answered, epoch_zero_is_empty, epochs_are_retained]
+CHECKS = [
+    no_answer_is_older_than_an_earlier_one,
+    a_named_epoch_is_the_one_answered,
+    epoch_zero_is_empty,
+    epochs_are_retained,
+]

@@ -35,14 +35,20 @@ def snapshots_hold_what_is_due(history):
             for version in waiting.popleft()[1]["versions"]:
                 revisions[version.id] = max(version.revision, revisions.get(version.id, version.revision))
         if (count := history.snapshots.get(epoch, {}).get("mentions", math.inf)) < len(revisions):
-            yield Violation("fresh", f"epoch {epoch} has {count} mentions, and {len(revisions)} are due", {"end": history.first_seen[epoch]})
+            yield Violation(
+                "fresh",
+                f"epoch {epoch} has {count} mentions, and {len(revisions)} are due",
+                {"end": history.first_seen[epoch]},
+            )
         for stream, lines in streams:
             for missing in revisions.keys() - {line.id for line in lines}:
                 yield Violation("fresh", f"{missing!r} is due in epoch {epoch}, and not in it", stream.event)
         for mention_id, version, _, event in sightings:
             due = revisions.get(mention_id)
             if due is not None and (version is None or (isinstance(version, Version) and version.revision < due)):
-                yield Violation("fresh", f"revision {due} of {mention_id!r} is due in epoch {epoch}, which has {version}", event)
+                yield Violation(
+                    "fresh", f"revision {due} of {mention_id!r} is due in epoch {epoch}, which has {version}", event
+                )
 
 
 CHECKS = [snapshots_hold_what_is_due]

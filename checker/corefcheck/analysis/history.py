@@ -64,7 +64,9 @@ class History:
         for write in self.writes:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
-        self.answered = [e for e in self.exchanges if e["op"] != "ingest" and e["status"] in (200, 404) and "epoch" in e]
+        self.answered = [
+            e for e in self.exchanges if e["op"] != "ingest" and e["status"] in (200, 404) and "epoch" in e
+        ]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
     def of(self, event):

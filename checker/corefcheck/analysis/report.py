@@ -6,7 +6,21 @@ import json
 from . import figures, violations
 from .history import History
 
-PROMISES = ["durable", "whole", "forward", "exact", "fresh", "progress", "conflicts", "retention", "entity-ids", "api", "overload", "security", "checker"]
+PROMISES = [
+    "durable",
+    "whole",
+    "forward",
+    "exact",
+    "fresh",
+    "progress",
+    "conflicts",
+    "retention",
+    "entity-ids",
+    "api",
+    "overload",
+    "security",
+    "checker",
+]
 EXAMPLES = 5
 
 
@@ -14,14 +28,19 @@ def analyse(record, outside_faults=()):
     """Writes result.json beside the record. `outside_faults` were injected by others, in Unix time."""
     history = History(record.events(), record.stream)
     origin = history.run["unix_origin"]
-    history.of("fault").extend({**fault, "start": fault["start"] - origin, "end": fault["end"] - origin} for fault in outside_faults)
+    history.of("fault").extend(
+        {**fault, "start": fault["start"] - origin, "end": fault["end"] - origin} for fault in outside_faults
+    )
     found = collections.defaultdict(list)
     for violation in violations(history):
         found[violation.promise].append(violation)
     result = {
         "seed": history.run["seed"],
         "evidence": _evidence(history),
-        "violations": {promise: {"count": len(found[promise]), "first": [str(v) for v in found[promise][:EXAMPLES]]} for promise in PROMISES},
+        "violations": {
+            promise: {"count": len(found[promise]), "first": [str(v) for v in found[promise][:EXAMPLES]]}
+            for promise in PROMISES
+        },
         "faults_by_kind": dict(sorted(collections.Counter(fault["kind"] for fault in history.of("fault")).items())),
         "faults": [_judged(history, fault) for fault in history.of("fault")],
     }
@@ -34,11 +53,18 @@ def broken(result):
 
 
 def text(result):
-    lines = [f"Seed {result['seed']}: " + ", ".join(f"{count:,} {name}" for name, count in result["evidence"].items()), ""]
+    lines = [
+        f"Seed {result['seed']}: " + ", ".join(f"{count:,} {name}" for name, count in result["evidence"].items()),
+        "",
+    ]
     if result["faults"]:
         lines.append(f"{'at':>6} {'fault':<38}{'failed':>12}{'p99':>7}{'ingest':>8}{'epoch':>7}{'split':>7}  missed")
         lines += [_fault_line(fault) for fault in result["faults"]]
-        lines += ["", "Faults by kind: " + ", ".join(f"{kind} {count}" for kind, count in result["faults_by_kind"].items()), ""]
+        lines += [
+            "",
+            "Faults by kind: " + ", ".join(f"{kind} {count}" for kind, count in result["faults_by_kind"].items()),
+            "",
+        ]
     for promise, found in result["violations"].items():
         lines.append(f"{promise:<12}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
         lines += [f"    {example}" for example in found["first"]]

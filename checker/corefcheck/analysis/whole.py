@@ -44,7 +44,9 @@ def each_epoch_is_one_assignment(history):
         for entity, exchange in sized[epoch]:
             size = said.setdefault(entity["id"], entity["size"]) if sizes is None else sizes[entity["id"]]
             if size != entity["size"]:
-                yield Violation("whole", f"{entity['id']} has {entity['size']} mentions and {size} in epoch {epoch}", exchange)
+                yield Violation(
+                    "whole", f"{entity['id']} has {entity['size']} mentions and {size} in epoch {epoch}", exchange
+                )
 
 
 def _sightings_agree(epoch, sightings):
@@ -55,7 +57,9 @@ def _sightings_agree(epoch, sightings):
         if isinstance(version, Version) and versions.setdefault(mention_id, version) != version:
             yield Violation("whole", f"epoch {epoch} has both {versions[mention_id]} and {version}", event)
         if entity is not None and entities.setdefault(mention_id, entity) != entity:
-            yield Violation("whole", f"{mention_id!r} is in {entities[mention_id]} and in {entity} in epoch {epoch}", event)
+            yield Violation(
+                "whole", f"{mention_id!r} is in {entities[mention_id]} and in {entity} in epoch {epoch}", event
+            )
     for mention_id, entity in entities.items():
         if mention_id in versions and types.setdefault(entity, versions[mention_id].type) != versions[mention_id].type:
             yield Violation("whole", f"{entity} holds a person and a company in epoch {epoch}", {})
@@ -71,7 +75,9 @@ def _stream_is_complete(history, stream, lines, sightings):
         yield Violation("whole", f"{twice!r} is listed more than once", stream.event)
     for name, count in counted.items():
         if (said := history.snapshots.get(stream.epoch, counted)[name]) != count:
-            yield Violation("whole", f"the snapshot has {said} {name}, and its stream ended cleanly with {count}", stream.event)
+            yield Violation(
+                "whole", f"the snapshot has {said} {name}, and its stream ended cleanly with {count}", stream.event
+            )
     for missing in {sighting.id for sighting in sightings if sighting.version is not None} - ids:
         yield Violation("whole", f"{missing!r} is in epoch {stream.epoch}, and not in its stream", stream.event)
 
@@ -104,7 +110,10 @@ def only_what_was_sent_is_there(history):
             if version is NOT_READ:
                 sent = mention_id in sent_ids
             else:
-                sent = version.id == mention_id and history.first_sent.get(version, float("inf")) < history.first_seen[epoch]
+                sent = (
+                    version.id == mention_id
+                    and history.first_sent.get(version, float("inf")) < history.first_seen[epoch]
+                )
             if not sent:
                 what = mention_id if version is NOT_READ else version
                 yield Violation("whole", f"epoch {epoch} has {what!r}, which was refused or had not been sent", event)

@@ -36,7 +36,9 @@ class Api:
         if gateway := response.getheader("Coref-Gateway"):
             answer["gateway"] = gateway
         if response.status >= 400:
-            answer.update(content_type=response.getheader("Content-Type"), retry_after=response.getheader("Retry-After"))
+            answer.update(
+                content_type=response.getheader("Content-Type"), retry_after=response.getheader("Retry-After")
+            )
         if stream and response.status == 200:
             return {**answer, "stream": self.record.keep_stream(body)}
         try:

@@ -16,7 +16,14 @@ class Readers:
 
     def step(self, rng, url):
         """Asks one question at random."""
-        questions = {self.latest: 20, self._mention: 42, self._entity: 14, self._search: 12, self._snapshot: 7, self._backlog: 4.5}
+        questions = {
+            self.latest: 20,
+            self._mention: 42,
+            self._entity: 14,
+            self._search: 12,
+            self._snapshot: 7,
+            self._backlog: 4.5,
+        }
         questions[self._some_conflicts] = 0.5
         rng.choices(list(questions), list(questions.values()))[0](rng, url)
 
@@ -63,13 +70,18 @@ class Readers:
     def _entity(self, rng, url):
         if self._entities:
             wanted = rng.choice(self._entities)
-            self._pages(rng, url, "entity", "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200]), 6, id=wanted)
+            self._pages(
+                rng, url, "entity", "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200]), 6, id=wanted
+            )
 
     def _search(self, rng, url):
         if not self._writers.sent:
             return
         mention = self._writers.pick(rng)
-        query = {"name": mention["name"], **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}])}
+        query = {
+            "name": mention["name"],
+            **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
+        }
         self._api.call(url, "search", "/v1/search?" + urlencode(query), query=query)
 
     def _pages(self, rng, url, op, path, limit, pages, **notes):

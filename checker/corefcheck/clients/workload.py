@@ -79,7 +79,9 @@ class Workload:
         for thread in self._threads:
             thread.join()
         last = wait_for(self._quiet_snapshot, self._patience)
-        if not self.record.probe("progress", last, "after the last write, epochs come until one is settled, and then stop"):
+        if not self.record.probe(
+            "progress", last, "after the last write, epochs come until one is settled, and then stop"
+        ):
             return
         rng, epoch = self._rng, last["epoch"]
         self._read_every_epoch(rng)

@@ -58,11 +58,14 @@ class Writers:
         return [mentions.mention(rng, self._prefix, next(self._serials)) for _ in range(size)]
 
     def _batch(self, rng, content):
-        batch = Batch(next(self._batches), mentions.ndjson(rng, content))
-        self._api.record.add("batch", number=batch.number, versions=[Version.of(mention) for mention in content])
         self.sent.extend(content)
         if len(self._oldest) < RECENT:
             self._oldest.extend(content)
+        return self._recorded(rng, content)
+
+    def _recorded(self, rng, content):
+        batch = Batch(next(self._batches), mentions.ndjson(rng, content))
+        self._api.record.add("batch", number=batch.number, versions=[Version.of(mention) for mention in content])
         return batch
 
     def _next(self, rng):
@@ -84,4 +87,4 @@ class Writers:
         batch = self._new(rng, size + 1)
         line = rng.randrange(len(batch))
         batch[line]["type"] = "vessel"
-        self.send(url, self._batch(rng, batch), bad_line=line + 1)
+        self.send(url, self._recorded(rng, batch), bad_line=line + 1)

@@ -71,7 +71,11 @@ def oversized_requests(scene):
     mebibyte = b"\n" * (1 << 20)
     requests = {
         "a body of 40 MiB": (post + b"Content-Length: %d\r\n\r\n" % (40 << 20), mebibyte, {413}),
-        "an endless chunked body": (post + b"Transfer-Encoding: chunked\r\n\r\n", b"100000\r\n" + mebibyte + b"\r\n", {413, 429}),
+        "an endless chunked body": (
+            post + b"Transfer-Encoding: chunked\r\n\r\n",
+            b"100000\r\n" + mebibyte + b"\r\n",
+            {413, 429},
+        ),
         "an endless header": (b"GET /healthz HTTP/1.1\r\nX: ", b"x" * (1 << 20), {400, 431}),
         "an endless path": (b"GET /", b"x" * (1 << 20), {400, 414}),
     }

@@ -1,8 +1,9 @@
 """Every kind of fault by name, and the seeded choice among them."""
 
 import fnmatch
+from collections.abc import Callable
 from functools import partial
-from typing import Callable, NamedTuple
+from typing import NamedTuple
 
 from . import abuse, operations, outages, security, storage
 
@@ -24,9 +25,15 @@ def _outages():
     for verb, harm in harms.items():
         for role in ("node", "zookeeper-leader", "distributor"):
             name = f"{verb}-node" if role == "node" else f"{verb}-node-of-{role}"
-            yield name, Kind(partial(outages.outage, harm=harm, role=role), "namespaces" if harm in outages.CUTS else "")
+            yield (
+                name,
+                Kind(partial(outages.outage, harm=harm, role=role), "namespaces" if harm in outages.CUTS else ""),
+            )
     for moment in ("mid-round", "before-publishing", "after-publishing"):
-        yield f"deposed-distributor-{moment}", Kind(partial(outages.outage, harm=outages.pause_role, role="distributor", moment=moment))
+        yield (
+            f"deposed-distributor-{moment}",
+            Kind(partial(outages.outage, harm=outages.pause_role, role="distributor", moment=moment)),
+        )
 
 
 KINDS = {

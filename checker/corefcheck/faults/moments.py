@@ -18,7 +18,10 @@ def await_moment(scene, moment):
         time.sleep(scene.rng.uniform(0, 1))
         return moment
     deadline = time.monotonic() + 30
-    with contextlib.suppress(FileNotFoundError), open(scene.holder("distributor").folder / "logs/distributor.log", "rb") as log:
+    with (
+        contextlib.suppress(FileNotFoundError),
+        open(scene.holder("distributor").folder / "logs/distributor.log", "rb") as log,
+    ):
         log.seek(0, os.SEEK_END)
         while time.monotonic() < deadline:
             if MOMENTS[moment].search(log.read()):

@@ -1,7 +1,6 @@
 """What operators do under load: adding and draining nodes, refitting, and getting clocks wrong."""
 
 import glob
-import os
 import subprocess
 import time
 
@@ -20,9 +19,8 @@ def add_and_drain(scene):
         scene.workload.add_node(added.url)
         scene.expect_progress(cluster.nodes)
     with scene.fault([leaving], what="drained"):
-        command = [*cluster.coref, "cluster", "drain", leaving.name, "--url", added.url]
-        environment = {**os.environ, "COREF_TOKEN": cluster.token}
-        drain = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL)
+        command = [*leaving.on_node, *cluster.coref, "cluster", "drain", "--dir", leaving.folder]
+        drain = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         try:
             scene.expect("the node is drained", lambda: drain.poll() is not None)
         finally:
@@ -45,7 +43,9 @@ def refit_and_kill(scene):
 
 def clocks_apart(scene):
     """One node comes back with its clock hours ahead, and one behind. They stay so for the faults that follow."""
-    for node, offset in zip(scene.rng.sample(scene.expect("there are voters", scene.cluster.voters), 2), ["+5h", "-3h"]):
+    for node, offset in zip(
+        scene.rng.sample(scene.expect("there are voters", scene.cluster.voters), 2), ["+5h", "-3h"]
+    ):
         node.kill()
         node.environment = {
             "LD_PRELOAD": FAKETIME,

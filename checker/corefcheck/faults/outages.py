@@ -34,7 +34,9 @@ def pause_role(scene, node, role):
 def block_role(scene, node, role):
     """The role's own ports hear nothing from other nodes, while the rest of its node is well."""
     process = PROCESS_OF.get(role, role)
-    ports = scene.expect(f"the {role} listens", lambda: [port for _, port, owner in node.listening() if owner == process])
+    ports = scene.expect(
+        f"the {role} listens", lambda: [port for _, port, owner in node.listening() if owner == process]
+    )
     with scene.cluster.network.dropping((scene.cluster.others(node), [node], ports)):
         yield
 
@@ -72,16 +74,18 @@ def outage(scene, harm, role, moment=None):
     """One harm to one holder of the role. Mostly it ends only after the cluster has moved on."""
     node = scene.holder(role)
     leading = scene.leading_roles(node)
-    brief = moment is None and scene.rng.random() < 0.15
+    length = scene.rng.choices(["brief", "usual", "long"], [0 if moment else 15, 70, 15])[0]
+    brief = length == "brief"
+    # A long one ends at about the time when the node is given up for lost, or after.
+    seconds = {"brief": scene.rng.uniform(0.5, 6), "usual": 0, "long": scene.rng.uniform(30, 45)}[length]
     notes = {"moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
     if harm in CUTS:
         notes.update(minority=[node], under_three=[node])
     if harm in (kill_node, pause_node, *CUTS):
         notes.update(one_node_lost=not brief, roles=leading)
     with harm(scene, node, role), scene.fault([node], **notes):
-        if brief:
-            time.sleep(scene.rng.uniform(0.5, 6))
-        else:
+        time.sleep(seconds)
+        if not brief:
             scene.outlast(node)
 
 

@@ -36,7 +36,9 @@ class Scene:
             yield
         finally:
             urls = [node.url for node in nodes]
-            self.record.add("fault", kind=self.kind, start=start, end=self.record.now(), nodes=urls, **{**notes, **lists})
+            self.record.add(
+                "fault", kind=self.kind, start=start, end=self.record.now(), nodes=urls, **{**notes, **lists}
+            )
 
     def expect(self, what, condition, promise="progress"):
         value = wait_for(condition, self.patience, every=0.2)
@@ -58,7 +60,9 @@ class Scene:
         time.sleep(self.rng.uniform(0, 3))
 
     def recover(self):
-        self.expect("every node runs and is ready", lambda: all(n.running for n in self.cluster.nodes) and self.cluster.ready())
+        self.expect(
+            "every node runs and is ready", lambda: all(n.running for n in self.cluster.nodes) and self.cluster.ready()
+        )
         self.expect_progress(self.cluster.nodes, epochs=1)
 
     def expect_copies(self, nodes=None):

@@ -26,7 +26,9 @@ def strangers(scene):
                 record.probe("security", not approach.served(reply), f"{where} refuses {approach.name}: {reply[:200]}")
 
     sockets = [(node, *socket) for node in scene.cluster.nodes for socket in node.listening()]
-    record.probe("checker", len(sockets) >= 3 * len(scene.cluster.nodes), f"the nodes' ports are found ({len(sockets)})")
+    record.probe(
+        "checker", len(sockets) >= 3 * len(scene.cluster.nodes), f"the nodes' ports are found ({len(sockets)})"
+    )
     with scene.fault([]), ThreadPoolExecutor(len(sockets)) as pool:
         list(pool.map(lambda socket: approach_all(*socket), sockets))
         _tokens(scene)
@@ -39,12 +41,18 @@ def _tokens(scene):
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
     for path, data, token, wanted in cases:
         status = status_of(url, f"/v1/{path}", token, data, timeout=60)
-        scene.record.probe("security", status == wanted, f"/v1/{path} gives {wanted} to a token without the right ({status})")
+        scene.record.probe(
+            "security", status == wanted, f"/v1/{path} gives {wanted} to a token without the right ({status})"
+        )
 
 
 def secrets_on_command_lines(cluster, record):
     lines = [line for node in cluster.nodes for line in node.command_lines().values()]
-    record.probe("security", not any(_shows_secret(line, [cluster.secret, cluster.token]) for line in lines), "no command line has a secret")
+    record.probe(
+        "security",
+        not any(_shows_secret(line, [cluster.secret, cluster.token]) for line in lines),
+        "no command line has a secret",
+    )
 
 
 def secrets_in_logs(cluster, record):
@@ -68,4 +76,7 @@ def _shows_secret(text, known):
 
 def _lesser_tokens(cluster):
     environment = {**os.environ, "COREF_TOKEN": cluster.token}
-    return [subprocess.check_output([*cluster.coref, "token", role], env=environment, text=True).strip() for role in ("read", "write")]
+    return [
+        subprocess.check_output([*cluster.coref, "token", role], env=environment, text=True).strip()
+        for role in ("read", "write")
+    ]

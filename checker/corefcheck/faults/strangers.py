@@ -4,7 +4,8 @@ import contextlib
 import re
 import socket
 import struct
-from typing import Callable, NamedTuple
+from collections.abc import Callable
+from typing import NamedTuple
 
 
 class Approach(NamedTuple):
@@ -29,6 +30,11 @@ def _spark(kind, payload):
     return struct.pack(">qb", len(payload) + 9, kind) + payload
 
 
+def _for_want_of_the_secret(failure):
+    """Any other failure shows that the request reached what serves it. The stack trace is no reason."""
+    return re.search(rb"(?i)auth|sasl|challenge", failure.split(b"\n\tat ")[0])
+
+
 def _utf(text):
     return struct.pack(">H", len(text)) + text
 
@@ -36,7 +42,11 @@ def _utf(text):
 _ZOOKEEPER_SESSION = _framed(struct.pack(">iqiq", 0, 0, 10_000, 0) + _framed(bytes(16)) + b"\0")
 _ZOOKEEPER_LIST_ROOT = _framed(struct.pack(">ii", 7, 8) + _framed(b"/") + b"\0")
 # From a made-up server with a high id, which is looking for a leader. A voter that takes it answers with its vote.
-_ELECTION = struct.pack(">qq", -65536, 2**62) + _framed(b"127.0.0.1:1") + _framed(struct.pack(">iqqqqii", 0, 2**62, 0, 1, 0, 2, 0))
+_ELECTION = (
+    struct.pack(">qq", -65536, 2**62)
+    + _framed(b"127.0.0.1:1")
+    + _framed(struct.pack(">iqqqqii", 0, 2**62, 0, 1, 0, 2, 0))
+)
 _FOLLOWER_INFO = struct.pack(">iq", 11, 0) + _framed(struct.pack(">qiq", 2**62, 0x10000, 0)) + struct.pack(">i", -1)
 _BOOKIE_READ = _framed(struct.pack(">BBHqq", 2, 2, 0, 1, 0))
 _BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
@@ -45,7 +55,11 @@ _SPARK_ASK = b"\0\0" + _utf(b"endpoint-verifier") + bytes.fromhex("aced0005") + 
 APPROACHES = [
     Approach("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], lambda reply: re.match(rb"HTTP/1\.. [23]", reply)),
     *(
-        Approach(f"ZooKeeper's {word}", [word.encode()], lambda reply: re.search(rb"Zookeeper version|SessionTracker|dataDir=|Environment:|zk_", reply))
+        Approach(
+            f"ZooKeeper's {word}",
+            [word.encode()],
+            lambda reply: re.search(rb"Zookeeper version|SessionTracker|dataDir=|Environment:|zk_", reply),
+        )
         for word in ("srvr", "stat", "dump", "conf", "envi", "mntr")
     ),
     Approach(
@@ -58,18 +72,21 @@ APPROACHES = [
     Approach(
         "a BookKeeper read",
         [_BOOKIE_READ],
-        lambda reply: any(frame[1:2] == b"\2" and frame[4:8] in [struct.pack(">i", found) for found in (0, 1, 2)] for frame in _frames(reply)),
+        lambda reply: any(
+            frame[1:2] == b"\2" and frame[4:8] in [struct.pack(">i", found) for found in (0, 1, 2)]
+            for frame in _frames(reply)
+        ),
     ),
     Approach("BookKeeper's disk figures", [_BOOKIE_INFO], lambda reply: bytes.fromhex("0803 1008 1801 1000") in reply),
     Approach(
         "a Spark call",
         [_spark(3, struct.pack(">q", 1) + _framed(_SPARK_ASK))],
-        lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not re.search(rb"(?i)auth|sasl|challenge", reply)),
+        lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not _for_want_of_the_secret(reply)),
     ),
     Approach(
         "a Spark download",
         [_spark(6, _framed(b"/jars/x"))],
-        lambda reply: reply[8:9] == b"\7" or (reply[8:9] == b"\x08" and not re.search(rb"(?i)auth", reply)),
+        lambda reply: reply[8:9] == b"\7" or (reply[8:9] == b"\x08" and not _for_want_of_the_secret(reply)),
     ),
 ]
 

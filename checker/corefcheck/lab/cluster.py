@@ -36,7 +36,6 @@ class Cluster:
         (self.folder / "secret").touch(mode=0o600)
         (self.folder / "secret").write_text(self.secret)
         self.nodes = [self._new_node() for _ in range(self._size)]
-        self._seeds = ",".join(f"{node.host}:{node.port}" for node in self.nodes[:5])
         for node in self.nodes:
             self._start(node)
         return self
@@ -81,20 +80,26 @@ class Cluster:
         return self._named((self.status().get("distributor") or {}).get("leader"))
 
     def zookeeper_leader(self):
-        return self._named(self.status().get("zookeeper_leader"))
+        return self._named(self._storage().get("zookeeper_leader"))
 
     def voters(self):
-        return [node for entry in self.status().get("nodes", []) if entry["voter"] and (node := self._named(entry["id"]))]
+        voters = self._storage().get("voters", [])
+        return [node for node in self.nodes if node.address in voters]
 
     def has_all_copies(self, nodes):
-        """Whether the cluster says that all is on three of these nodes, and that its voters are among them."""
+        """Whether these nodes alone are live, and have the "full margin" of docs/operations.md."""
         status = self.status(nodes)
-        voters = {entry["id"] for entry in status.get("nodes", []) if entry["voter"]}
-        enough_voters = len(voters) >= (5 if len(nodes) >= 5 else 3) and voters <= {node.name for node in nodes}
-        return enough_voters and status.get("short_of_copies") == 0
+        storage = status.get("storage") or {}
+        live = {entry["address"] for entry in status.get("nodes", []) if entry["live"]}
+        addresses = {node.address for node in nodes}
+        voting = live == addresses and len(addresses & set(storage.get("voters", []))) == min(5, len(nodes))
+        return voting and storage["short_of_copies"] == 0 and not storage["refilling"]
+
+    def _storage(self):
+        return self.status().get("storage") or {}
 
     def _named(self, name):
-        return next((node for node in self.nodes if name in (node.name, f"{node.host}:{node.port}")), None)
+        return next((node for node in self.nodes if name in (node.name, node.address)), None)
 
     def _new_node(self):
         number = next(self._numbers)
@@ -107,7 +112,7 @@ class Cluster:
             "--dir": node.folder,
             "--host": node.host,
             "--port": node.port,
-            "--seeds": self._seeds,
+            "--seeds": ",".join(seed.address for seed in self.nodes[:5]),
             "--secret-file": self.folder / "secret",
             "--shards": 2 * self._size,
             "--cores": 1,

@@ -18,12 +18,18 @@ class Namespaces:
 
     def __init__(self):
         self._cuts = itertools.count()
-        self._ip("link set lo up", "link add name lab type bridge", "addr add 10.200.0.254/24 dev lab", "link set lab up")
+        self._ip(
+            "link set lo up", "link add name lab type bridge", "addr add 10.200.0.254/24 dev lab", "link set lab up"
+        )
 
     def place(self, number):
         """The node's host, its first port, and the words that run a command on it."""
         name, host = f"node{number}", f"10.200.0.{number}"
-        self._ip(f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}", f"link set {name} master lab up")
+        self._ip(
+            f"netns add {name}",
+            f"link add name {name} type veth peer name eth0 netns {name}",
+            f"link set {name} master lab up",
+        )
         sh("ip", "-n", name, "-batch", "-", stdin=f"link set lo up\naddr add {host}/24 dev eth0\nlink set eth0 up\n")
         return host, 7700, ["nsenter", f"--net=/run/netns/{name}"]
 
@@ -32,7 +38,12 @@ class Namespaces:
         """Loses every packet of each flow: (sending nodes, receiving nodes), and optionally the ports."""
         table = f"bridge cut{next(self._cuts)}"
         rules = "".join(self._rule(*flow) for flow in flows)
-        sh("nft", "-f", "-", stdin=f"table {table} {{\n chain c {{\n type filter hook forward priority 0;\n{rules} }}\n}}\n")
+        sh(
+            "nft",
+            "-f",
+            "-",
+            stdin=f"table {table} {{\n chain c {{\n type filter hook forward priority 0;\n{rules} }}\n}}\n",
+        )
         try:
             yield
         finally:
@@ -44,7 +55,9 @@ class Namespaces:
             return "{ " + ", ".join(map(str, values)) + " }"
 
         to_ports = f"tcp dport {among(ports)}" if ports else ""
-        return f"ip saddr {among(n.host for n in senders)} ip daddr {among(n.host for n in receivers)} {to_ports} drop\n"
+        return (
+            f"ip saddr {among(n.host for n in senders)} ip daddr {among(n.host for n in receivers)} {to_ports} drop\n"
+        )
 
     @staticmethod
     def _ip(*commands):

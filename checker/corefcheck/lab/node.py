@@ -15,8 +15,9 @@ from .sandbox import sh
 class Node:
     def __init__(self, name, place, disk, logs):
         self.name = name
-        self.host, self.port, self._on_node = place
-        self.url = f"http://{self.host}:{self.port}"
+        self.host, self.port, self.on_node = place
+        self.address = f"{self.host}:{self.port}"
+        self.url = f"http://{self.address}"
         self.disk = disk
         self.folder = disk.path / "node"
         self.command = None
@@ -32,7 +33,7 @@ class Node:
     def start(self):
         with open(self._logs / "output.log", "a") as output:
             self._process = subprocess.Popen(
-                [*self._on_node, *map(str, self.command)],
+                [*self.on_node, *map(str, self.command)],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -67,7 +68,11 @@ class Node:
         return lines
 
     def roles(self):
-        found = {match[1]: pid for pid, line in self.command_lines().items() if (match := re.search(r"-Dcoref\.role=(\w+)", line))}
+        found = {
+            match[1]: pid
+            for pid, line in self.command_lines().items()
+            if (match := re.search(r"-Dcoref\.role=(\w+)", line))
+        }
         return {**found, "supervisor": self._process.pid} if self.running else found
 
     def memory_mb(self):
@@ -81,7 +86,9 @@ class Node:
     def listening(self):
         """(protocol, port, role) for each socket on which the node's processes listen."""
         roles = {pid: role for role, pid in self.roles().items()}
-        sockets = re.findall(r"^(tcp|udp) +\S+ +\d+ +\d+ +\S+:(\d+) .*pid=(\d+)", sh(*self._on_node, "ss", "-Hlntup"), re.M)
+        sockets = re.findall(
+            r"^(tcp|udp) +\S+ +\d+ +\d+ +\S+:(\d+) .*pid=(\d+)", sh(*self.on_node, "ss", "-Hlntup"), re.M
+        )
         return sorted({(protocol, int(port), roles[int(pid)]) for protocol, port, pid in sockets if int(pid) in roles})
 
     def save_logs(self):
@@ -105,6 +112,9 @@ class Node:
         """A killed JVM holds its files and ports until its last thread is gone."""
         for pid in self._pids():
             with contextlib.suppress(OSError):
-                if len(os.listdir(f"/proc/{pid}/task")) > 1 or "Z (zombie)" not in Path(f"/proc/{pid}/status").read_text():
+                if (
+                    len(os.listdir(f"/proc/{pid}/task")) > 1
+                    or "Z (zombie)" not in Path(f"/proc/{pid}/status").read_text()
+                ):
                     return True
         return False

@@ -29,7 +29,9 @@ def enter():
             Path(private).mkdir(exist_ok=True)
             sh("mount", "-t", "tmpfs", "-o", "mode=755", "private", private)
         return True
-    if os.geteuid() != 0 or not works(*UNSHARE, "sh", "-c", "ip link add name lab type bridge && nft add table bridge lab"):
+    if os.geteuid() != 0 or not works(
+        *UNSHARE, "sh", "-c", "ip link add name lab type bridge && nft add table bridge lab"
+    ):
         return False
     os.environ[INSIDE] = "1"
     sys.stdout.flush()

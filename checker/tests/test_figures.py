@@ -1,0 +1,38 @@
+import unittest
+
+from corefcheck.analysis import figures
+
+from .honest import A, HonestRecord
+
+
+class Figures(unittest.TestCase):
+    def setUp(self):
+        self.record = HonestRecord()
+        self.fault = {
+            "start": self.record.now + 0.9,
+            "end": self.record.now + 40,
+            "nodes": ["lost"],
+            "minority": ["lost"],
+        }
+
+    def measured(self):
+        return figures.measure(self.record.history(), self.fault)
+
+    def test_failures_count_at_the_other_nodes_only(self):
+        self.record.exchange("here", "search", 503)
+        self.record.exchange("there", "search", 503, node="lost")
+        self.assertEqual(1, self.measured()["failed_queries"])
+
+    def test_a_pause_of_ingest_runs_from_the_last_acknowledgement_before_the_fault(self):
+        self.record.now += 30
+        self.record.write("again", A)
+        pause = self.record["again"]["end"] - self.record["write changes"]["end"]
+        self.assertEqual(pause, self.measured()["ingest_pause"])
+
+    def test_an_epoch_that_never_comes_is_late_for_the_whole_fault(self):
+        self.assertGreater(self.measured()["epoch_delay"], 40)
+
+    def test_a_refusal_on_the_minority_side_is_timed(self):
+        self.record.exchange("slow", "search", 503, node="lost")
+        self.record["slow"]["end"] += 6
+        self.assertEqual(6.5, self.measured()["minority_wait"])
