@@ -22,8 +22,9 @@ public final class Summary {
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
   private static final int TRAITS = Trait.ALL.size();
-  private static final double TEXT = 6;
-  private static final double CHANCE = 0.02;
+  private static final double SPREAD = 0.3;
+  private static final double ROOM = 100;
+  private static final double FREE = 40;
 
   /** Null while there are no mentions. */
   private Weights weights;
@@ -35,26 +36,20 @@ public final class Summary {
 
   private final Bag values;
   private final Bag present;
-  private final Bag words;
-  private long texts;
-  private long ownSquares;
 
   Summary() {
-    this(null, new FieldTokens(new Bag(), new Bag(), new Bag()));
+    this(null, new FieldTokens(new Bag(), new Bag()));
   }
 
   private Summary(Weights weights, FieldTokens tokens) {
     this.weights = weights;
     values = tokens.values();
     present = tokens.present();
-    words = tokens.words();
   }
 
   static Summary of(Features features, Weights weights) {
     Summary summary = new Summary(weights, FieldTokens.of(features.fields(), weights));
     summary.size = 1;
-    summary.texts = summary.words.isEmpty() ? 0 : 1;
-    summary.ownSquares = summary.words.sums().squares();
     for (Trait trait : Trait.ALL) {
       Value value = TraitValues.of(trait, features, weights);
       if (value != null) {
@@ -75,7 +70,7 @@ public final class Summary {
       return 0;
     }
     long score =
-        prior(size) + shared(values.sums(), present.sums()) + text(words.sums(), texts, ownSquares);
+        prior(size) + shared(values.sums(), present.sums());
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -91,7 +86,6 @@ public final class Summary {
       terms.put(trait.label(), slot == null ? 0 : slot.score());
     }
     terms.put("attributes", shared(values.sums(), present.sums()));
-    terms.put("text", text(words.sums(), texts, ownSquares));
     return terms;
   }
 
@@ -100,15 +94,8 @@ public final class Summary {
   }
 
   private static long shared(Bag.Sums values, Bag.Sums present) {
-    return values.repeated() - present.repeated();
-  }
-
-  private static long text(Bag.Sums words, long texts, long ownSquares) {
-    if (texts < 2) {
-      return 0;
-    }
-    double pairs = (words.squares() - ownSquares) / 2.0 / 1600 - CHANCE * texts * (texts - 1) / 2;
-    return Math.round(Model.NAT * TEXT * pairs / Math.sqrt(texts / 2.0));
+    double v = Math.max(0, (double) values.distinct() / Model.NAT - FREE);
+    return values.repeated() - present.repeated() - Math.round(Model.NAT * SPREAD * v * v / (v + ROOM));
   }
 
   /**
@@ -131,11 +118,8 @@ public final class Summary {
 
   private void change(Summary other, int sign) {
     size += sign * other.size;
-    texts += sign * other.texts;
-    ownSquares += sign * other.ownSquares;
     values.add(other.values, sign);
     present.add(other.present, sign);
-    words.add(other.words, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (other.has(t)) {
         if (slots[t] == null) {
@@ -165,11 +149,7 @@ public final class Summary {
     }
     long score =
         prior(size + sign * other.size)
-            + shared(values.sumsWith(other.values, sign), present.sumsWith(other.present, sign))
-            + text(
-                words.sumsWith(other.words, sign),
-                texts + sign * other.texts,
-                ownSquares + sign * other.ownSquares);
+            + shared(values.sumsWith(other.values, sign), present.sumsWith(other.present, sign));
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
         score += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
@@ -212,8 +192,7 @@ public final class Summary {
         leader(Trait.NAME),
         leader(Trait.BIRTH_DATE),
         leader(Trait.IDENTIFIER),
-        values,
-        words);
+        values);
   }
 
   private Value leader(Trait trait) {
@@ -233,10 +212,6 @@ public final class Summary {
     out.varint(flags);
     values.writeTo(out, size == 1);
     present.writeTo(out, size == 1);
-    words.writeTo(out, size == 1);
-    if (size > 1) {
-      out.varint(texts).varint(ownSquares);
-    }
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
         slots[t].writeTo(out, size == 1);
@@ -255,10 +230,8 @@ public final class Summary {
     Summary summary =
         new Summary(
             weights,
-            new FieldTokens(Bag.read(in, single), Bag.read(in, single), Bag.read(in, single)));
+            new FieldTokens(Bag.read(in, single), Bag.read(in, single)));
     summary.size = size;
-    summary.texts = single ? (summary.words.isEmpty() ? 0 : 1) : in.varint();
-    summary.ownSquares = single ? summary.words.sums().squares() : in.varint();
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
         summary.slots[t] = Slot.read(in, weights.noise().get(t), single);

@@ -8,7 +8,9 @@ final class Alignment {
   /** A word that is common in its own right is less likely a slip than a stranger's name. */
   private static final int SLIP = Value.units(2);
 
-  private static final int NICKNAME = Value.units(1);
+  /** The odds against a company's name being cut short. */
+  private static final int SHORTENED = Value.units(2);
+  private static final double MEAN = 0;
 
   private final Value name;
   private final Value leader;
@@ -18,7 +20,7 @@ final class Alignment {
   private int looseInName;
 
   private int looseInLeader;
-  private int evidence;
+  private int doubt;
   private Relation relation = Relation.PART;
 
   private Alignment(Value name, Value leader, boolean person) {
@@ -34,39 +36,54 @@ final class Alignment {
 
   static Link comparePersons(Value name, Value leader) {
     Alignment pairs = new Alignment(name, leader, true);
-    return new Link(pairs.relation.worse(pairs.leftoverOfPersons()), pairs.evidence);
+    return pairs.link(pairs.leftoverOfPersons());
   }
 
   static Link compareCompanies(Value name, Value leader) {
     if (isAcronym(name, leader) || isAcronym(leader, name)) {
-      return new Link(Relation.VARIANT, Math.min(name.weight, leader.weight) / 2);
+      return new Link(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
     }
     Alignment pairs = new Alignment(name, leader, false);
-    return new Link(pairs.relation.worse(pairs.leftoverOfCompanies()), pairs.evidence);
+    return pairs.link(pairs.leftoverOfCompanies());
+  }
+
+  private Link link(Relation leftover) {
+    int a = name.weightWithout(looseInName);
+    int b = leader.weightWithout(looseInLeader);
+    int paired = Math.min(a, b) + (person || (looseInName | looseInLeader) == 0 ? 0 : (int) (MEAN * Math.abs(a - b)));
+    return new Link(relation.worse(leftover), Math.max(0, paired - doubt));
   }
 
   /** Middle names come and go. A first or last name that the other lacks tells more. */
   private Relation leftoverOfPersons() {
+    boolean firstLoose = ((looseInName | looseInLeader) & 1) != 0;
     if (looseInName != 0 && looseInLeader != 0) {
-      boolean onlyFamilyDiffers =
-          ((looseInName | looseInLeader) & 1) == 0
-              && isLastLoose(name, looseInName)
-              && isLastLoose(leader, looseInLeader);
-      return onlyFamilyDiffers ? Relation.RENAMING : Relation.CONFLICT;
+      return !firstLoose && isLastLoose(name, looseInName) && isLastLoose(leader, looseInLeader)
+          ? Relation.RENAMING
+          : Relation.CONFLICT;
     }
-    boolean bothFull = name.words.length > 1 && leader.words.length > 1;
-    if (bothFull && ((looseInName | looseInLeader) & 1) != 0) {
+    if (firstLoose && name.words.length > 1 && leader.words.length > 1) {
       return Relation.VARIANT;
     }
     return looseInName == 0 ? Relation.PART : Relation.REFINEMENT;
   }
 
-  /** Any word may be all that tells two companies of a group apart. */
+  /**
+   * One word may be all that tells two companies of a group apart. But only a name with its legal
+   * form claims to be complete: "Apex" may be short for "Apex Solar Ltd", and "Apex Ltd" is not.
+   */
   private Relation leftoverOfCompanies() {
     if (looseInName != 0 && looseInLeader != 0) {
       return (looseInName & looseInLeader & 1) != 0 ? Relation.RENAMING : Relation.CONFLICT;
     }
-    return (looseInName | looseInLeader) == 0 ? Relation.PART : Relation.VARIANT;
+    if (looseInName == 0 && looseInLeader == 0) {
+      return name.complete && !leader.complete ? Relation.REFINEMENT : Relation.PART;
+    }
+    if ((looseInName == 0 ? name : leader).complete) {
+      return Relation.VARIANT;
+    }
+    doubt += SHORTENED;
+    return looseInName == 0 ? Relation.PART : Relation.REFINEMENT;
   }
 
   private static boolean isLastLoose(Value value, int loose) {
@@ -78,7 +95,7 @@ final class Alignment {
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
         if (name.words[i].equals(leader.words[j]) && mayPair(i, j)) {
-          pair(1 << i, 1 << j, Math.min(name.weights[i], leader.weights[j]));
+          pair(1 << i, 1 << j);
           break;
         }
       }
@@ -95,26 +112,23 @@ final class Alignment {
 
   /** "Mac Donald" and "Macdonald". */
   private void pairSplitWords() {
-    for (int rest = looseInName; rest != 0; rest &= rest - 1) {
-      int i = Integer.numberOfTrailingZeros(rest);
-      for (int j = 0; j < leader.words.length && (looseInName >> i & 1) != 0; j++) {
-        if ((looseInName >> i & 3) == 3
-            && (looseInLeader >> j & 1) != 0
-            && joins(name, i, leader, j)) {
-          pair(3 << i, 1 << j, Math.min(name.weights[i] + name.weights[i + 1], leader.weights[j]));
-        } else if ((looseInLeader >> j & 3) == 3 && joins(leader, j, name, i)) {
-          pair(
-              1 << i, 3 << j, Math.min(leader.weights[j] + leader.weights[j + 1], name.weights[i]));
+    for (int left = looseInName; left != 0; left &= left - 1) {
+      int i = Integer.numberOfTrailingZeros(left);
+      for (int rest = looseInLeader; rest != 0 && (looseInName >> i & 1) != 0; rest &= rest - 1) {
+        int j = Integer.numberOfTrailingZeros(rest);
+        if ((looseInName >> i & 3) == 3 && joins(name, i, leader.words[j])) {
+          pair(3 << i, 1 << j);
+        } else if ((looseInLeader >> j & 3) == 3 && joins(leader, j, name.words[i])) {
+          pair(1 << i, 3 << j);
         }
       }
     }
   }
 
-  private static boolean joins(Value split, int at, Value whole, int index) {
-    String word = whole.words[index];
-    return word.length() == split.words[at].length() + split.words[at + 1].length()
-        && word.startsWith(split.words[at])
-        && word.endsWith(split.words[at + 1]);
+  private static boolean joins(Value split, int at, String whole) {
+    return whole.length() == split.words[at].length() + split.words[at + 1].length()
+        && whole.startsWith(split.words[at])
+        && whole.endsWith(split.words[at + 1]);
   }
 
   private void pairSimilarWords() {
@@ -124,21 +138,12 @@ final class Alignment {
         int j = Integer.numberOfTrailingZeros(rest);
         Relation likeness = mayPair(i, j) ? likeness(name.words[i], leader.words[j]) : null;
         if (likeness != null) {
-          int lighter = Math.min(name.weights[i], leader.weights[j]);
-          int heavier = Math.max(name.weights[i], leader.weights[j]);
-          int doubt =
-              switch (likeness) {
-                case TYPO -> SLIP;
-                case TYPOS -> 2 * SLIP;
-                default -> NICKNAME;
-              };
-          // The first slip is paid for by the relation's cost; further ones are paid here.
-          int again =
-              likeness.compareTo(Relation.TYPO) >= 0 && relation.compareTo(Relation.TYPO) >= 0
-                  ? SLIP
-                  : 0;
-          pair(1 << i, 1 << j, Math.max(0, Math.min(lighter, heavier - doubt) - again));
+          int slips = likeness == Relation.TYPOS ? 4 : likeness.isNoise() ? 2 : 1;
+          doubt += Math.max(0, slips * SLIP / 2 - Math.abs(name.weights[i] - leader.weights[j]));
+          // The relation's cost pays for one word's slip only.
+          doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;
           relation = relation.worse(likeness);
+          pair(1 << i, 1 << j);
           break;
         }
       }
@@ -153,29 +158,37 @@ final class Alignment {
     if (!person && Words.hasDigit(shorter) && Words.hasDigit(longer)) {
       return null;
     }
-    boolean shortForm =
-        longer.startsWith(shorter)
-            && (shorter.length() == 1 ? person : longer.length() - shorter.length() > 1);
-    if (shortForm) {
+    if (longer.startsWith(shorter)
+        && (shorter.length() == 1 ? person : longer.length() - shorter.length() > 1)) {
       return adds ? Relation.REFINEMENT : Relation.PART;
     }
     if (person && Nicknames.related(word, leaderWord)) {
       return Relation.PART;
+    }
+    if (person && shorter.length() == 1 && Nicknames.mayBeginWith(longer, shorter.charAt(0))) {
+      return Relation.VARIANT;
+    }
+    boolean soundAlike = longer.length() > 4 && Words.sound(word) == Words.sound(leaderWord);
+    // The ending is what tells Daniela from Daniel and Maria from Mario.
+    if (soundAlike && ending(word) == ending(leaderWord)) {
+      return Relation.SPELLING;
     }
     int most = longer.length() < 3 ? 0 : longer.length() < 6 ? 1 : 2;
     int slips = Typos.between(word, leaderWord, most);
     if (slips <= most) {
       return slips == 1 ? Relation.TYPO : Relation.TYPOS;
     }
-    return shorter.length() > 3 && Words.sound(word) == Words.sound(leaderWord)
-        ? Relation.TYPOS
-        : null;
+    return soundAlike && shorter.length() > 3 ? Relation.TYPOS : null;
   }
 
-  private void pair(int inName, int inLeader, int weight) {
+  private static char ending(String word) {
+    char last = word.charAt(word.length() - 1);
+    return last == 'y' ? 'i' : last;
+  }
+
+  private void pair(int inName, int inLeader) {
     looseInName &= ~inName;
     looseInLeader &= ~inLeader;
-    evidence += weight;
   }
 
   private static boolean isAcronym(Value acronym, Value full) {

@@ -5,7 +5,6 @@ import coref.model.features.Nicknames;
 import coref.model.features.Words;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 
 /**
  * Where the search looks for a mention's entity. Each key pairs two things, so that few strangers
@@ -15,7 +14,7 @@ import java.util.Arrays;
  * @param identifier or null
  */
 public record Keys(
-    boolean person, Value name, Value birthDate, Value identifier, Bag values, Bag words) {
+    boolean person, Value name, Value birthDate, Value identifier, Bag values) {
   private static final int TOKENS = 4;
   private static final int TOKENS_WITHOUT_CLAN = 2;
 
@@ -34,7 +33,7 @@ public record Keys(
     if (birthDate != null) {
       return Hashes.of(month());
     }
-    int[] tokens = tokens();
+    int[] tokens = values.heaviestFirst();
     return identifier != null
         ? Hashes.of(identifier.first())
         : Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
@@ -55,7 +54,7 @@ public record Keys(
     if (identifier != null) {
       keys.add(key(3, Hashes.of(identifier.first()), 0));
     }
-    int[] tokens = tokens();
+    int[] tokens = values.heaviestFirst();
     if (birthDate != null) {
       keys.add(key(4, Hashes.of(month()), clan));
       keys.add(key(4, Hashes.of(month()), other));
@@ -70,18 +69,6 @@ public record Keys(
       }
     }
     return keys.toLongArray();
-  }
-
-  /** The rarest values, and after them the rarest words. */
-  private int[] tokens() {
-    int[] first = values.heaviestFirst();
-    if (first.length >= TOKENS || words.isEmpty()) {
-      return first;
-    }
-    int[] second = words.heaviestFirst();
-    int[] both = Arrays.copyOf(first, first.length + second.length);
-    System.arraycopy(second, 0, both, first.length, second.length);
-    return both;
   }
 
   private String month() {

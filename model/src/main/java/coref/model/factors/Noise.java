@@ -8,10 +8,13 @@ import coref.model.ByteWriter;
  *
  * @param first for a value's first mention
  * @param again for each further one, since chance does not make the same blunder twice
- * @param share for each further one, times the value's share of the mentions: a large entity may
- *     repeat a typo, but not in half of its mentions
+ * @param rivalry for a value that is common within the entity: see {@link #rivalry(Relation, long,
+ *     long)}
  */
-public record Noise(Trait trait, boolean person, long[] first, long[] again, long[] share) {
+public record Noise(Trait trait, boolean person, long[] first, long[] again, long[] rivalry) {
+  private static final double RIVAL = 4;
+  private static final double PROOF = 2;
+
   Link compare(Value value, Value leader) {
     return trait.compare(value, leader, person);
   }
@@ -20,8 +23,24 @@ public record Noise(Trait trait, boolean person, long[] first, long[] again, lon
     return (long) link.evidence() * Value.UNIT - first[link.relation().ordinal()];
   }
 
+  /**
+   * A large entity may repeat a typo, but not in a quarter of its mentions. A former name may be
+   * that common; its cost grows only as fast as what two neighbours come to share.
+   */
+  long rivalry(Relation relation, long count, long mentions) {
+    double repeats =
+        relation == Relation.RENAMING
+            ? Math.sqrt((double) count) - 1
+            : (count - 1) * Math.min(1, RIVAL * (count - 1) / mentions);
+    return Math.round(repeats * rivalry[relation.ordinal()]);
+  }
+
+  long proof(long count) {
+    return trait == Trait.IDENTIFIER && count > 1 ? Math.round(1024 * PROOF * (count * StrictMath.log(count) - count + 1)) : 0;
+  }
+
   void writeTo(ByteWriter out) {
-    out.longs(first).longs(again).longs(share);
+    out.longs(first).longs(again).longs(rivalry);
   }
 
   static Noise read(Trait trait, boolean person, ByteReader in) {

@@ -8,6 +8,8 @@ public enum Relation {
   PART,
   /** It says more, and contradicts nothing. */
   REFINEMENT,
+  /** Another way to write it, which an entity may use as often as the first. */
+  SPELLING,
   /** One slip of the hand. */
   TYPO,
   /** Two slips. */
@@ -20,6 +22,11 @@ public enum Relation {
   CONFLICT;
 
   public static final List<Relation> ALL = List.of(values());
+
+  /** Whether it happens only now and then, and so has a rate to learn and a cost. */
+  public boolean isNoise() {
+    return compareTo(SPELLING) >= 0;
+  }
 
   Relation worse(Relation other) {
     return compareTo(other) >= 0 ? this : other;

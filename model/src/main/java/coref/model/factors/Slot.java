@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.factors.Ballot.Entry;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -17,12 +18,12 @@ import java.util.function.Consumer;
 public final class Slot {
   private final Noise noise;
   private final Ballot ballot = new Ballot();
-  private Ballot.Entry[] leaders = {};
+  private Entry[] leaders = {};
 
-  /** Sums over the values, from which the score follows. */
-  private long plain;
+  /** The sum of {@link #term} over the values: the score, but for the leaders' rivalry. */
+  private long terms;
 
-  private long crowding;
+  private long score;
 
   public Slot(Noise noise) {
     this.noise = noise;
@@ -30,12 +31,16 @@ public final class Slot {
 
   public Slot(Noise noise, Value value) {
     this(noise);
-    ballot.add(value, 1);
-    leaders = ballot.leaders();
+    leaders = new Entry[] {ballot.add(value, 1)};
   }
 
   public boolean isEmpty() {
     return ballot.total() == 0;
+  }
+
+  /** How many mentions give a value. */
+  public long mentions() {
+    return ballot.total();
   }
 
   /** The commonest value. */
@@ -44,11 +49,7 @@ public final class Slot {
   }
 
   public long score() {
-    return score(plain, crowding);
-  }
-
-  private long score(long plainSum, long crowdingSum) {
-    return isEmpty() ? 0 : plainSum - crowdingSum / ballot.total();
+    return score;
   }
 
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
@@ -61,43 +62,41 @@ public final class Slot {
     change(other, sign, true);
   }
 
+  /** Makes the change and scores it, then keeps it or takes it back. */
   private long change(Slot other, int sign, boolean keep) {
-    long newPlain = plain;
-    long newCrowding = crowding;
-    Ballot.Entry[] touched = new Ballot.Entry[other.ballot.distinct()];
+    Entry[] touched = new Entry[other.ballot.distinct()];
     for (int i = 0; i < touched.length; i++) {
-      Ballot.Entry given = other.ballot.get(i);
-      touched[i] = ballot.add(given.value, sign * given.count);
+      touched[i] = ballot.add(other.ballot.get(i).value, sign * other.ballot.get(i).count);
     }
-    Ballot.Entry[] newLeaders = ballot.leaders();
-    if (Arrays.equals(newLeaders, leaders)) {
+    Entry[] ranked = ballot.leaders();
+    long newTerms = 0;
+    long rivalry = 0;
+    if (Arrays.equals(ranked, leaders)) {
+      newTerms = terms;
       for (int i = 0; i < touched.length; i++) {
-        Ballot.Entry entry = touched[i];
+        Entry entry = touched[i];
         long before = entry.count - sign * other.ballot.get(i).count;
         if (before == 0) {
-          entry.link = link(entry, newLeaders);
+          entry.link = link(entry, ranked);
         }
-        newPlain += plain(entry, entry.link, entry.count) - plain(entry, entry.link, before);
-        newCrowding += crowding(entry.link, entry.count) - crowding(entry.link, before);
+        newTerms += term(entry, entry.link, entry.count) - term(entry, entry.link, before);
       }
+      rivalry = rivalry();
     } else {
-      newPlain = 0;
-      newCrowding = 0;
       for (int i = 0; i < ballot.distinct(); i++) {
-        Ballot.Entry entry = ballot.get(i);
-        Link link = entry.count == 0 ? null : link(entry, newLeaders);
-        newPlain += plain(entry, link, entry.count);
-        newCrowding += crowding(link, entry.count);
-        if (keep) {
-          entry.link = link;
+        Entry entry = ballot.get(i);
+        Link link = entry.count == 0 ? null : link(entry, ranked);
+        newTerms += term(entry, link, entry.count);
+        for (Entry leader : ranked) {
+          rivalry += leader == entry ? rivalry(entry, link) : 0;
         }
+        entry.link = keep ? link : entry.link;
       }
     }
-    long score = score(newPlain, newCrowding);
     if (keep) {
-      plain = newPlain;
-      crowding = newCrowding;
-      leaders = newLeaders;
+      leaders = ranked;
+      terms = newTerms;
+      score = newTerms - rivalry;
     }
     for (int i = 0; i < touched.length; i++) {
       if (!keep) {
@@ -105,28 +104,29 @@ public final class Slot {
       }
       ballot.dropIfEmpty(touched[i]);
     }
-    return score;
+    return newTerms - rivalry;
   }
 
   /** The best link to a leader that outranks the entry; null for the first leader. */
-  private Link link(Ballot.Entry entry, Ballot.Entry[] ranked) {
+  private Link link(Entry entry, Entry[] ranked) {
     if (ranked.length > 0 && ranked[0] == entry) {
       return null;
     }
     Link best = null;
-    Link refinement = null;
+    Link leap = null;
     boolean contradicted = false;
     for (int i = 0; i < ranked.length && ranked[i] != entry; i++) {
       Link link = noise.compare(entry.value, ranked[i].value);
-      contradicted |= link.relation() == Relation.CONFLICT;
-      if (link.relation() == Relation.REFINEMENT) {
-        refinement = better(refinement, link);
+      Relation relation = link.relation();
+      contradicted |= relation == Relation.CONFLICT || relation == Relation.VARIANT;
+      if (relation == Relation.REFINEMENT || relation == Relation.RENAMING) {
+        leap = better(leap, link);
       } else {
         best = better(best, link);
       }
     }
     // "J. Smith" may turn out to be John or Jane, but not both.
-    best = contradicted ? best : better(best, refinement);
+    best = contradicted ? best : better(best, leap);
     return best == null ? Link.CONFLICT : best;
   }
 
@@ -134,23 +134,26 @@ public final class Slot {
     return one == null || (other != null && noise.score(other) > noise.score(one)) ? other : one;
   }
 
-  private long plain(Ballot.Entry entry, Link link, long count) {
+  private long term(Entry entry, Link link, long count) {
     if (count == 0) {
       return 0;
     }
-    long repeats = (count - 1) * entry.value.weight * Value.UNIT;
+    long repeats = (count - 1) * entry.value.weight * Value.UNIT + noise.proof(count);
     return link == null
         ? repeats
         : repeats + noise.score(link) - (count - 1) * noise.again()[link.relation().ordinal()];
   }
 
-  private long crowding(Link link, long count) {
-    return link == null ? 0 : count * (count - 1) * noise.share()[link.relation().ordinal()];
+  private long rivalry() {
+    long sum = 0;
+    for (Entry leader : leaders) {
+      sum += rivalry(leader, leader.link);
+    }
+    return sum;
   }
 
-  /** How many mentions give a value. */
-  public long mentions() {
-    return ballot.total();
+  private long rivalry(Entry leader, Link link) {
+    return link == null ? 0 : noise.rivalry(link.relation(), leader.count, ballot.total());
   }
 
   /** Tells how each value but the commonest is explained. */
@@ -162,21 +165,16 @@ public final class Slot {
     }
   }
 
-  /** Equal slots write equal bytes. A single mention's needs no counts. */
+  /** Equal slots write equal bytes. Links are written too, so that reading compares nothing. */
   public void writeTo(ByteWriter out, boolean single) {
     if (single) {
       leader().writeTo(out);
       return;
     }
     out.varint(ballot.distinct());
-    for (Ballot.Entry entry : ballot.ranked()) {
+    for (Entry entry : ballot.ranked()) {
       entry.value.writeTo(out);
-      out.varint(entry.count);
-      // Links are stored so that reading compares nothing.
-      out.varint(
-          entry.link == null
-              ? 0
-              : 1 + entry.link.relation().ordinal() + 8L * entry.link.evidence());
+      Link.write(entry.link, out.varint(entry.count));
     }
   }
 
@@ -186,13 +184,12 @@ public final class Slot {
     }
     Slot slot = new Slot(noise);
     for (int left = in.count(); left > 0; left--) {
-      Ballot.Entry entry = slot.ballot.add(Value.read(in), in.varint());
-      int code = in.count();
-      entry.link = code == 0 ? null : new Link(Relation.ALL.get(code % 8 - 1), code / 8);
-      slot.plain += slot.plain(entry, entry.link, entry.count);
-      slot.crowding += slot.crowding(entry.link, entry.count);
+      Entry entry = slot.ballot.add(Value.read(in), in.varint());
+      entry.link = Link.read(in);
+      slot.terms += slot.term(entry, entry.link, entry.count);
     }
     slot.leaders = slot.ballot.leaders();
+    slot.score = slot.terms - slot.rivalry();
     return slot;
   }
 }

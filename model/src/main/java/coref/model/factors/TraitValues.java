@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import coref.model.features.Features;
 import coref.model.features.Field;
+import coref.model.features.Name;
 import java.util.List;
 
 /** Weighs a mention's name, birth date and identifier. */
@@ -27,7 +28,7 @@ public final class TraitValues {
       return null;
     }
     return switch (trait) {
-      case NAME -> name(features.name().words(), weights);
+      case NAME -> name(features.name(), weights);
       case BIRTH_DATE -> new Value(code, Value.units(date(code, weights)));
       case IDENTIFIER -> new Value(code, Value.units(identifier(code, weights)));
       // Their agreement follows from the name's, so only a conflict counts.
@@ -55,7 +56,8 @@ public final class TraitValues {
         : rarity(Marks.WORD, word, weights);
   }
 
-  private static Value name(List<String> words, Weights weights) {
+  private static Value name(Name name, Weights weights) {
+    List<String> words = name.words();
     int last = words.size() - 1;
     double[] nats = new double[words.size()];
     for (int i = 0; i <= last; i++) {
@@ -82,7 +84,7 @@ public final class TraitValues {
     for (int i = 0; i <= last; i++) {
       units[i] = Value.units(nats[i]);
     }
-    return new Value(words.toArray(new String[0]), units);
+    return new Value(words.toArray(new String[0]), units, !weights.person() && name.qualifier() != null);
   }
 
   private static double date(String digits, Weights weights) {

@@ -24,9 +24,14 @@ public final class Value implements Comparable<Value> {
   final int[] weights;
 
   final int weight;
+  
+  /** Of a company's name: whether a legal form came with it. */
+  final boolean complete;
+
   private final int hash;
 
-  Value(String[] words, int[] weights) {
+  Value(String[] words, int[] weights, boolean complete) {
+    this.complete = complete;
     this.words = words;
     this.weights = weights;
     int sum = 0;
@@ -40,7 +45,7 @@ public final class Value implements Comparable<Value> {
   }
 
   Value(String code, int weight) {
-    this(new String[] {code}, new int[] {weight});
+    this(new String[] {code}, new int[] {weight}, false);
   }
 
   static int units(double nats) {
@@ -55,22 +60,32 @@ public final class Value implements Comparable<Value> {
     return words[words.length - 1];
   }
 
+  /** The weight of the words whose bits are not set. */
+  int weightWithout(int loose) {
+    int sum = weight;
+    for (int rest = loose; rest != 0; rest &= rest - 1) {
+      sum -= weights[Integer.numberOfTrailingZeros(rest)];
+    }
+    return sum;
+  }
+
   void writeTo(ByteWriter out) {
-    out.varint(words.length);
+    out.varint(2L * words.length + (complete ? 1 : 0));
     for (int i = 0; i < words.length; i++) {
       out.string(words[i]).varint(weights[i]);
     }
   }
 
   static Value read(ByteReader in) {
-    int count = Objects.checkIndex(in.count(), Name.MOST_WORDS + 1);
+    int header = in.count();
+    int count = Objects.checkIndex(header / 2, Name.MOST_WORDS + 1);
     String[] words = new String[count];
     int[] weights = new int[count];
     for (int i = 0; i < count; i++) {
       words[i] = in.string();
       weights[i] = in.count();
     }
-    return new Value(words, weights);
+    return new Value(words, weights, header % 2 == 1);
   }
 
   /** The more telling value first. */
@@ -86,12 +101,12 @@ public final class Value implements Comparable<Value> {
         return order;
       }
     }
-    return 0;
+    return Boolean.compare(other.complete, complete);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Value value && hash == value.hash && Arrays.equals(words, value.words);
+    return other instanceof Value value && hash == value.hash && complete == value.complete && Arrays.equals(words, value.words);
   }
 
   @Override

@@ -47,6 +47,7 @@ public record Features(
     }
     if (mention.context() != null) {
       fields.add(Field.ofContext(mention.context(), name));
+      birthDate = person && birthDate == null ? Dates.ofBirth(mention.context()) : birthDate;
     }
     fields.removeIf(field -> field.tokens().length == 0);
     return new Features(name, birthDate, identifier, gender, fields);

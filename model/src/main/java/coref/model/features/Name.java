@@ -69,7 +69,9 @@ public record Name(List<String> words, String qualifier, String gender) {
       return Words.of(Words.joined(text.substring(given)) + " " + text.substring(0, given), 2);
     }
     int comma = text.indexOf(',');
-    String ordered = comma < 0 ? text : text.substring(comma + 1) + " " + text.substring(0, comma);
+    // "Smith, John" is turned round; "John Smith, 2nd Earl of Kent" is not.
+    boolean turned = comma >= 0 && Words.of(text.substring(comma + 1), 5).size() < 5 && !Words.hasDigit(text);
+    String ordered = turned ? text.substring(comma + 1) + " " + text.substring(0, comma) : text;
     return Words.of(ordered, MOST_WORDS);
   }
 

@@ -27,6 +27,11 @@ public final class Nicknames {
     return others != null && others.contains(other);
   }
 
+  /** Whether a name has a related one with this initial, as Robert has Bob. */
+  public static boolean mayBeginWith(String name, char initial) {
+    return OTHERS.getOrDefault(name, Set.of()).stream().anyMatch(other -> other.charAt(0) == initial);
+  }
+
   /** A formal name that this may be short for, or else itself. */
   public static String formal(String name) {
     return FORMAL.getOrDefault(name, name);

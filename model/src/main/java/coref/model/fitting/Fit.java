@@ -78,7 +78,7 @@ public final class Fit {
     Weights rarities = new Weights(person, strangers, prior, List.of(), census.rarities(), fields);
     Namesakes.list(entities, population, rarities);
     List<Noise> noise =
-        NoiseFit.estimate(examples, Lookalikes.strictness(observations, type, rarities), rarities);
+        NoiseFit.estimate(examples, Lookalikes.strictness(observations, type, rarities), Math.max(0, 1 - 4.0 * observations.stream().filter(o -> o.features().birthDate() != null || o.features().identifier() != null).count() / (observations.size() + 1)), rarities);
     return new Weights(person, strangers, prior, noise, census.rarities(), fields);
   }
 

@@ -41,8 +41,7 @@ final class Lookalikes {
       Features other = null;
       for (Field field : one.fields()) {
         for (long token : field.tokens()) {
-          if (field.shape() != Field.Shape.TEXT
-              && weights.rarity(field, token) > 0.6 * weights.unique()) {
+          if (weights.rarity(field, token) > 0.6 * weights.unique()) {
             Features last = lastHolder.put(Hashes.of(clan + code.ordinal(), token), one);
             other = last != null ? last : other;
           }
