@@ -22,9 +22,11 @@ public final class Summary {
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
   private static final int TRAITS = Trait.ALL.size();
-  private static final double SPREAD = 0.3;
+  private static final double SPREAD = 0.5;
+  private static final double ALL = 0.2;
+  private static final double BIG = 3;
   private static final double ROOM = 100;
-  private static final double FREE = 40;
+  private static final double FREE = 25;
 
   /** Null while there are no mentions. */
   private Weights weights;
@@ -69,8 +71,7 @@ public final class Summary {
     if (size <= 1) {
       return 0;
     }
-    long score =
-        prior(size) + shared(values.sums(), present.sums());
+    long score = prior(size) + shared(values.sums(), present.sums());
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -90,12 +91,23 @@ public final class Summary {
   }
 
   private long prior(long mentions) {
-    return mentions <= 1 ? 0 : -(mentions - 1) * weights.prior();
+    return mentions <= 1
+        ? 0
+        : -(mentions - 1) * weights.prior()
+            + (long)
+                (BIG
+                    * Math.max(0, weights.strangers() - weights.prior())
+                    * (mentions - 1)
+                    / (mentions + 4));
   }
 
   private static long shared(Bag.Sums values, Bag.Sums present) {
-    double v = Math.max(0, (double) values.distinct() / Model.NAT - FREE);
-    return values.repeated() - present.repeated() - Math.round(Model.NAT * SPREAD * v * v / (v + ROOM));
+    double v =
+        Math.max(
+            0, (values.common() + ALL * (values.distinct() - values.common())) / Model.NAT - FREE);
+    return values.repeated()
+        - present.repeated()
+        - Math.round(Model.NAT * SPREAD * v * v / (v + ROOM));
   }
 
   /**
@@ -188,11 +200,7 @@ public final class Summary {
 
   private Keys keySource() {
     return new Keys(
-        weights.person(),
-        leader(Trait.NAME),
-        leader(Trait.BIRTH_DATE),
-        leader(Trait.IDENTIFIER),
-        values);
+        weights, leader(Trait.NAME), leader(Trait.BIRTH_DATE), leader(Trait.IDENTIFIER), values);
   }
 
   private Value leader(Trait trait) {
@@ -228,9 +236,7 @@ public final class Summary {
     int flags = in.count();
     Weights weights = (flags & 1) == 1 ? persons : companies;
     Summary summary =
-        new Summary(
-            weights,
-            new FieldTokens(Bag.read(in, single), Bag.read(in, single)));
+        new Summary(weights, new FieldTokens(Bag.read(in, single), Bag.read(in, single)));
     summary.size = size;
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {

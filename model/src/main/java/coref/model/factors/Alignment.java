@@ -10,6 +10,7 @@ final class Alignment {
 
   /** The odds against a company's name being cut short. */
   private static final int SHORTENED = Value.units(2);
+
   private static final double MEAN = 0;
 
   private final Value name;
@@ -50,7 +51,9 @@ final class Alignment {
   private Link link(Relation leftover) {
     int a = name.weightWithout(looseInName);
     int b = leader.weightWithout(looseInLeader);
-    int paired = Math.min(a, b) + (person || (looseInName | looseInLeader) == 0 ? 0 : (int) (MEAN * Math.abs(a - b)));
+    int paired =
+        Math.min(a, b)
+            + (person || (looseInName | looseInLeader) == 0 ? 0 : (int) (MEAN * Math.abs(a - b)));
     return new Link(relation.worse(leftover), Math.max(0, paired - doubt));
   }
 

@@ -30,9 +30,9 @@ public final class Bag {
    *
    * @param total of all weights, as a score
    * @param distinct of each token's mean weight, as a score
-   * @param squares of each token's summed weight, squared
+   * @param common the part of {@code distinct} that is from odd tokens, which many entities have
    */
-  public record Sums(long total, long distinct, long squares) {
+  public record Sums(long total, long distinct, long common) {
     static final Sums NONE = new Sums(0, 0, 0);
 
     /** The weight of all mentions of a token but its first. */
@@ -70,7 +70,7 @@ public final class Bag {
     }
     long total = sums.total;
     long means = sums.distinct;
-    long squares = sums.squares;
+    long common = sums.common;
     for (int i = 0; i < other.tokens.length; i++) {
       int token = other.tokens[i];
       if (token != 0) {
@@ -78,10 +78,10 @@ public final class Bag {
         long after = before + sign * other.tallies[i];
         total += (sum(after) - sum(before)) * Value.UNIT;
         means += mean(after) - mean(before);
-        squares += sum(after) * sum(after) - sum(before) * sum(before);
+        common += (token & 1) * (mean(after) - mean(before));
       }
     }
-    return new Sums(total, means, squares);
+    return new Sums(total, means, common);
   }
 
   /** Adds the other's tokens (sign 1) or takes them away (sign -1). */

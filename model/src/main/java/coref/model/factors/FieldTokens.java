@@ -1,7 +1,6 @@
 package coref.model.factors;
 
 import coref.model.features.Field;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,10 +22,11 @@ public record FieldTokens(Bag values, Bag present) {
   private static final int MOST_TOKENS = 32;
   private static final double HIT = 1;
   private static final double TRUST = 0.4;
-  private static final double MISS = 1;
+  private static final double MISS = 0.8;
+  private static final double COMMON = 2;
   private static final double FLOOR = 2;
   private static final double LONG = 0.5;
-  private static final double MASS = 1;
+  private static final double MASS = 0.7;
   private static final int LIGHTEST = 2;
 
   public static FieldTokens of(List<Field> fields, Weights weights) {
@@ -44,11 +44,21 @@ public record FieldTokens(Bag values, Bag present) {
       double floor = field.shape() == Field.Shape.TEXT ? FLOOR : 0;
       double sum = 0.001;
       for (int t = 0; t < nats[f].length; t++) {
-        nats[f][t] = Math.max(0, weights.rarities().get(field.tokens()[t], learned[f].unlisted()) - HIT * learned[f].hit() - floor);
+        nats[f][t] =
+            Math.max(
+                0,
+                weights.rarities().get(field.tokens()[t], learned[f].unlisted())
+                    - HIT * learned[f].hit()
+                    - floor);
         rarest[f] = Math.max(rarest[f], nats[f][t]);
         sum += nats[f][t];
       }
-      double most = switch (field.shape()) { case VALUE -> VALUE + (nats[f].length > 4 ? LONG : 0); case LIST -> LIST; case TEXT -> TEXT; };
+      double most =
+          switch (field.shape()) {
+            case VALUE -> VALUE + (nats[f].length > 4 ? LONG : 0);
+            case LIST -> LIST;
+            case TEXT -> TEXT;
+          };
       double trust = Math.min(1, StrictMath.exp(-learned[f].hit()) / TRUST);
       mass[f] = trust * Math.min(sum, most * rarest[f]);
       rarest[f] *= trust;
@@ -67,7 +77,12 @@ public record FieldTokens(Bag values, Bag present) {
     for (int f = 0; f < count; f++) {
       for (int t = 0; t < nats[f].length; t++) {
         if (Value.units(scale * nats[f][t]) >= LIGHTEST) {
-          values[valueCount++] = entry(fields.get(f).tokens()[t], Value.units(scale * nats[f][t]));
+          values[valueCount++] =
+              entry(
+                  fields.get(f).tokens()[t],
+                  weights.rarity(fields.get(f), fields.get(f).tokens()[t])
+                      < weights.unique() - COMMON,
+                  Value.units(scale * nats[f][t]));
         }
       }
       if (Value.units(scale * miss[f]) > 0) {
@@ -93,7 +108,7 @@ public record FieldTokens(Bag values, Bag present) {
     return together / apart;
   }
 
-  private static long entry(long token, int weight) {
-    return (token >>> 33 | 1) << 32 | weight;
+  private static long entry(long token, boolean common, int weight) {
+    return ((token >>> 34 | 1) << 1 | (common ? 1 : 0)) << 32 | weight;
   }
 }

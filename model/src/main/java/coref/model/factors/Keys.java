@@ -13,15 +13,17 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * @param birthDate or null
  * @param identifier or null
  */
-public record Keys(
-    boolean person, Value name, Value birthDate, Value identifier, Bag values) {
+public record Keys(Weights weights, Value name, Value birthDate, Value identifier, Bag values) {
   private static final int TOKENS = 4;
-  private static final int TOKENS_WITHOUT_CLAN = 2;
+  private static final int TOKENS_WITHOUT_CLAN = 1;
+
+  /** In nats: what up to some twenty entities share is a key by itself. */
+  private static final double CROWD = 3;
 
   /** Alike for either order of a person's names, with or without middle names. */
   public long nameKey() {
     long sounds = 0;
-    if (person) {
+    if (weights.person()) {
       sounds = Hashes.of(0, sound(name.first())) + Hashes.of(0, sound(name.last()));
     } else {
       sounds = Words.sound(String.join("", name.words));
@@ -41,14 +43,14 @@ public record Keys(
 
   public long[] all() {
     LongSet keys = new LongArraySet(16);
-    long clan = sound(person ? name.last() : name.first());
-    long other = sound(person ? name.first() : rarestAfterFirst());
+    String clanWord = weights.person() ? name.last() : name.first();
+    String otherWord = weights.person() ? name.first() : rarestAfterFirst();
+    long clan = sound(clanWord);
+    long other = sound(otherWord);
     keys.add(nameKey());
-    if (person) {
-      keys.add(key(1, Hashes.of(name.first()) + Hashes.of(name.last()), 0));
-      keys.add(key(2, clan, name.first().charAt(0)));
-    } else {
-      keys.add(key(1, clan, 0));
+    boolean rareClan = isRare(TraitValues.word(clanWord, weights));
+    keys.add(rareClan || !weights.person() ? key(1, clan, 0) : key(2, clan, otherWord.charAt(0)));
+    if (isRare(TraitValues.word(otherWord, weights))) {
       keys.add(key(1, other, 0));
     }
     if (identifier != null) {
@@ -57,18 +59,21 @@ public record Keys(
     int[] tokens = values.heaviestFirst();
     if (birthDate != null) {
       keys.add(key(4, Hashes.of(month()), clan));
-      keys.add(key(4, Hashes.of(month()), other));
-      if (tokens.length > 0) {
-        keys.add(key(5, Hashes.of(birthDate.first()), tokens[0]));
-      }
+      boolean rare = isRare((double) birthDate.weight / Value.PER_NAT);
+      keys.add(key(4, Hashes.of(birthDate.first()), rare ? 0 : other));
     }
     for (int i = 0; i < Math.min(TOKENS, tokens.length); i++) {
-      keys.add(key(6, tokens[i], clan));
-      if (i < TOKENS_WITHOUT_CLAN) {
-        keys.add(person ? key(6, tokens[i], other) : key(7, tokens[i], 0));
+      boolean common = tokens[i] % 2 == 1;
+      keys.add(key(5, tokens[i], common ? clan : 0));
+      if (common && i < TOKENS_WITHOUT_CLAN) {
+        keys.add(key(5, tokens[i], other));
       }
     }
     return keys.toLongArray();
+  }
+
+  private boolean isRare(double nats) {
+    return nats > weights.unique() - CROWD;
   }
 
   private String month() {
@@ -84,10 +89,10 @@ public record Keys(
   }
 
   private long sound(String word) {
-    return Words.sound(person ? Nicknames.formal(word) : word);
+    return Words.sound(weights.person() ? Nicknames.formal(word) : word);
   }
 
   private long key(int kind, long first, long second) {
-    return Hashes.of(Hashes.of(2L * kind + (person ? 0 : 1), first), second);
+    return Hashes.of(Hashes.of(2L * kind + (weights.person() ? 0 : 1), first), second);
   }
 }

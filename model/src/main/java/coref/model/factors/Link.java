@@ -13,7 +13,10 @@ public record Link(Relation relation, int evidence) {
 
   /** Writes a link, or null. */
   static void write(Link link, ByteWriter out) {
-    out.varint(link == null ? 0 : 1 + link.relation.ordinal() + (long) Relation.ALL.size() * link.evidence);
+    out.varint(
+        link == null
+            ? 0
+            : 1 + link.relation.ordinal() + (long) Relation.ALL.size() * link.evidence);
   }
 
   static Link read(ByteReader in) {

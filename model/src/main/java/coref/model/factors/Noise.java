@@ -28,15 +28,14 @@ public record Noise(Trait trait, boolean person, long[] first, long[] again, lon
    * that common; its cost grows only as fast as what two neighbours come to share.
    */
   long rivalry(Relation relation, long count, long mentions) {
-    double repeats =
-        relation == Relation.RENAMING
-            ? Math.sqrt((double) count) - 1
-            : (count - 1) * Math.min(1, RIVAL * (count - 1) / mentions);
+    double repeats = (Math.sqrt((double) count) - 1) * Math.min(1, RIVAL * count / mentions);
     return Math.round(repeats * rivalry[relation.ordinal()]);
   }
 
   long proof(long count) {
-    return trait == Trait.IDENTIFIER && count > 1 ? Math.round(1024 * PROOF * (count * StrictMath.log(count) - count + 1)) : 0;
+    return trait == Trait.IDENTIFIER && count > 1
+        ? Math.round(1024 * PROOF * (count * StrictMath.log(count) - count + 1))
+        : 0;
   }
 
   void writeTo(ByteWriter out) {

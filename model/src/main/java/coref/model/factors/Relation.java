@@ -28,6 +28,11 @@ public enum Relation {
     return compareTo(SPELLING) >= 0;
   }
 
+  /** Whether relatives differ in this way. */
+  public boolean isRivalry() {
+    return compareTo(VARIANT) >= 0;
+  }
+
   Relation worse(Relation other) {
     return compareTo(other) >= 0 ? this : other;
   }

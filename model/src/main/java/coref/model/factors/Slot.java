@@ -113,25 +113,26 @@ public final class Slot {
       return null;
     }
     Link best = null;
-    Link leap = null;
-    boolean contradicted = false;
     for (int i = 0; i < ranked.length && ranked[i] != entry; i++) {
       Link link = noise.compare(entry.value, ranked[i].value);
-      Relation relation = link.relation();
-      contradicted |= relation == Relation.CONFLICT || relation == Relation.VARIANT;
-      if (relation == Relation.REFINEMENT || relation == Relation.RENAMING) {
-        leap = better(leap, link);
-      } else {
-        best = better(best, link);
+      if ((best == null || noise.score(link) > noise.score(best))
+          && !(link.relation() == Relation.REFINEMENT && isTaken(ranked[i], entry, ranked))) {
+        best = link;
       }
     }
-    // "J. Smith" may turn out to be John or Jane, but not both.
-    best = contradicted ? best : better(best, leap);
     return best == null ? Link.CONFLICT : best;
   }
 
-  private Link better(Link one, Link other) {
-    return one == null || (other != null && noise.score(other) > noise.score(one)) ? other : one;
+  /** "J. Smith" may turn out to be John or Jane, but not both. */
+  private boolean isTaken(Entry vague, Entry entry, Entry[] ranked) {
+    for (int i = 0; i < ranked.length && ranked[i] != entry; i++) {
+      if (ranked[i] != vague
+          && noise.compare(entry.value, ranked[i].value).relation().isRivalry()
+          && !noise.compare(ranked[i].value, vague.value).relation().isNoise()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long term(Entry entry, Link link, long count) {

@@ -50,7 +50,7 @@ public final class TraitValues {
     return Math.min(sum, weights.unique() + SUREST);
   }
 
-  private static double word(String word, Weights weights) {
+  static double word(String word, Weights weights) {
     return weights.person() && word.length() == 1
         ? weights.rarities().get(Field.token(Marks.INITIAL, word), INITIAL)
         : rarity(Marks.WORD, word, weights);
@@ -84,7 +84,8 @@ public final class TraitValues {
     for (int i = 0; i <= last; i++) {
       units[i] = Value.units(nats[i]);
     }
-    return new Value(words.toArray(new String[0]), units, !weights.person() && name.qualifier() != null);
+    return new Value(
+        words.toArray(new String[0]), units, !weights.person() && name.qualifier() != null);
   }
 
   private static double date(String digits, Weights weights) {

@@ -24,7 +24,7 @@ public final class Value implements Comparable<Value> {
   final int[] weights;
 
   final int weight;
-  
+
   /** Of a company's name: whether a legal form came with it. */
   final boolean complete;
 
@@ -106,7 +106,10 @@ public final class Value implements Comparable<Value> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Value value && hash == value.hash && complete == value.complete && Arrays.equals(words, value.words);
+    return other instanceof Value value
+        && hash == value.hash
+        && complete == value.complete
+        && Arrays.equals(words, value.words);
   }
 
   @Override

@@ -18,7 +18,9 @@ final class Dates {
   /** The date of birth that a text states, as {@link #digits}; or null. */
   static String ofBirth(String text) {
     Matcher birth = BIRTH.matcher(text);
-    return birth.find() ? digits(birth.group(1).split("(?<=\\d{4})[,. ]|, (?!\\d{4})", 2)[0]) : null;
+    return birth.find()
+        ? digits(birth.group(1).split("(?<=\\d{4})[,. ]|, (?!\\d{4})", 2)[0])
+        : null;
   }
 
   /** As yyyy, yyyymm or yyyymmdd; null if there is no year. A mistyped month or day is kept. */

@@ -70,7 +70,8 @@ public record Name(List<String> words, String qualifier, String gender) {
     }
     int comma = text.indexOf(',');
     // "Smith, John" is turned round; "John Smith, 2nd Earl of Kent" is not.
-    boolean turned = comma >= 0 && Words.of(text.substring(comma + 1), 5).size() < 5 && !Words.hasDigit(text);
+    boolean turned =
+        comma >= 0 && Words.of(text.substring(comma + 1), 5).size() < 5 && !Words.hasDigit(text);
     String ordered = turned ? text.substring(comma + 1) + " " + text.substring(0, comma) : text;
     return Words.of(ordered, MOST_WORDS);
   }

@@ -29,7 +29,8 @@ public final class Nicknames {
 
   /** Whether a name has a related one with this initial, as Robert has Bob. */
   public static boolean mayBeginWith(String name, char initial) {
-    return OTHERS.getOrDefault(name, Set.of()).stream().anyMatch(other -> other.charAt(0) == initial);
+    return OTHERS.getOrDefault(name, Set.of()).stream()
+        .anyMatch(other -> other.charAt(0) == initial);
   }
 
   /** A formal name that this may be short for, or else itself. */

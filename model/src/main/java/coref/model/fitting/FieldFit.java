@@ -20,7 +20,7 @@ final class FieldFit {
   private static final double IMAGINED = 10;
 
   private static final double STEADY = 0.5;
-  private static final double MOST_MISS = 2;
+  private static final double MOST_MISS = 4;
 
   private final Census census;
   private final Map<String, Integer> numbers = new HashMap<>();

@@ -19,7 +19,7 @@ public final class Fit {
   /** The world is larger than a small corpus: this many more entities could have been in it. */
   static final int UNSEEN_ENTITIES = 100;
 
-  private static final double MOST_ODDS = 1.5;
+  private static final double MOST_ODDS = 5;
   private static final double SPLIT = 0.5;
 
   private final Mention.Type type;
@@ -78,7 +78,34 @@ public final class Fit {
     Weights rarities = new Weights(person, strangers, prior, List.of(), census.rarities(), fields);
     Namesakes.list(entities, population, rarities);
     List<Noise> noise =
-        NoiseFit.estimate(examples, Lookalikes.strictness(observations, type, rarities), Math.max(0, 1 - 4.0 * observations.stream().filter(o -> o.features().birthDate() != null || o.features().identifier() != null).count() / (observations.size() + 1)), rarities);
+        NoiseFit.estimate(
+            examples,
+            Lookalikes.strictness(observations, type, rarities),
+            Math.max(
+                0,
+                1
+                    - 4.0
+                        * observations.stream()
+                            .filter(
+                                o ->
+                                    o.features().birthDate() != null
+                                        || o.features().identifier() != null)
+                            .count()
+                        / (observations.size() + 1)),
+            Math.max(
+                rarities.unique(),
+                observations.stream()
+                        .limit(2000)
+                        .mapToLong(
+                            o ->
+                                coref.model.factors.FieldTokens.of(o.features().fields(), rarities)
+                                    .values()
+                                    .sums()
+                                    .total())
+                        .average()
+                        .orElse(0)
+                    / 1024),
+            rarities);
     return new Weights(person, strangers, prior, noise, census.rarities(), fields);
   }
 
