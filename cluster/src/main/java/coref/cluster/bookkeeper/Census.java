@@ -1,5 +1,6 @@
 package coref.cluster.bookkeeper;
 
+import org.apache.bookkeeper.versioning.Versioned;
 import coref.cluster.node.Address;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -60,11 +61,15 @@ public final class Census {
 
   /** Whether this node's bookie takes new entries. */
   public boolean writable(Address node) throws IOException {
-    return Ledgers.await(registry().getWritableBookies()).getValue().contains(LocalBookie.id(node));
+    return Ledgers.await(writable()).contains(LocalBookie.id(node));
+  }
+
+  public CompletableFuture<Set<BookieId>> writable() {
+    return registry().getWritableBookies().thenApply(Versioned::getValue);
   }
 
   Set<BookieId> bookiesUp() throws IOException {
-    Set<BookieId> up = new HashSet<>(Ledgers.await(registry().getWritableBookies()).getValue());
+    Set<BookieId> up = new HashSet<>(Ledgers.await(writable()));
     up.addAll(Ledgers.await(registry().getReadOnlyBookies()).getValue());
     return up;
   }

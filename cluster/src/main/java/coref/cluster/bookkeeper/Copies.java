@@ -20,6 +20,9 @@ final class Copies implements Runnable {
   /** Both act on events. This is for any that they missed. */
   private static final long AUDIT_EVERY_NANOS = MINUTES.toNanos(10);
 
+  /** Every entry is read at the start, and then once a day. */
+  private static final int AUDITS_PER_SCRUB = 144;
+
   private final NodeConfig node;
   private final Census census;
   private final LocalBookie bookie;
@@ -27,6 +30,7 @@ final class Copies implements Runnable {
   private final Refill refill;
   private final Rebuild rebuild;
   private long auditAtNanos = System.nanoTime();
+  private long audits;
   private boolean refilled;
   private boolean draining;
 
@@ -58,7 +62,8 @@ final class Copies implements Runnable {
   private void step(Members members) throws IOException {
     setDraining(members.get(node.id()).filter(Member::draining).isPresent());
     if (System.nanoTime() - auditAtNanos >= 0) {
-      refill.checkAllAgain();
+      refill.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
+      audits++;
       rebuild.checkAllAgain();
       auditAtNanos = System.nanoTime() + AUDIT_EVERY_NANOS;
     }

@@ -1,5 +1,6 @@
 package coref.cluster.bookkeeper;
 
+import java.util.concurrent.locks.LockSupport;
 import static coref.cluster.node.NodeConfig.COPIES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -220,8 +221,15 @@ public final class Ledgers implements AutoCloseable {
     return new Streams(zooKeeper);
   }
 
-  public boolean inTouch() {
-    return zooKeeper.getState().isConnected();
+  /** Returns as soon as the session is connected to a voter. */
+  public void awaitTouch(Duration limit) throws IOException {
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (!zooKeeper.getState().isConnected()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("no ZooKeeper quorum is in reach");
+      }
+      LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+    }
   }
 
   BookKeeper client() {

@@ -1,48 +1,55 @@
 package coref.cluster.bookkeeper;
 
-import com.google.common.base.Ticker;
 import coref.cluster.zookeeper.ZooKeepers;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.bookkeeper.bookie.datainteg.EntryCopier;
-import org.apache.bookkeeper.bookie.datainteg.EntryCopierImpl;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.LedgerMetadataFormat.DigestType;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies to this bookie the entries that it should have and lacks, as after a return with an empty
- * or old disk. Until then it may say "no such entry", which no reader takes for an answer.
+ * Copies to this bookie the entries that it should have and lacks, as after a return with an empty,
+ * old or damaged disk. Until then it may say "no such entry", which no reader takes for an answer.
+ *
+ * <p>BookKeeper's own entry copier checks no digest, and so would spread a corrupt copy.
  */
 final class Refill {
   private static final Logger LOG = LoggerFactory.getLogger(Refill.class);
-  private static final int COPY_AT_ONCE = 8;
 
   private final Ledgers ledgers;
   private final LocalBookie bookie;
-  private final EntryCopier copier;
   private final Set<Long> unchecked = new HashSet<>();
+
+  /** Peers that failed in this step. They are asked last: a silent one costs seconds each time. */
+  private final Set<BookieId> unreliable = new HashSet<>();
+
+  private boolean scrubbing;
   private boolean failed;
 
   Refill(Ledgers ledgers, LocalBookie bookie) {
     this.ledgers = ledgers;
     this.bookie = bookie;
-    this.copier =
-        new EntryCopierImpl(
-            bookie.id(),
-            ledgers.client().getClientCtx().getBookieClient(),
-            bookie.storage(),
-            Ticker.systemTicker());
   }
 
-  void checkAllAgain() throws IOException {
+  /** With {@code scrub}, each entry is read and its digest checked, not only looked up. */
+  void checkAllAgain(boolean scrub) throws IOException {
     unchecked.addAll(ledgers.list());
+    scrubbing = scrub || (scrubbing && failed);
   }
 
   /** Whether the last step left nothing unchecked but unfinished ledgers. */
@@ -55,18 +62,21 @@ final class Refill {
     List<LedgerMetadata> mine = new Census(ledgers).describe(List.copyOf(unchecked));
     mine.removeIf(ledger -> !Census.bookiesOf(ledger).contains(bookie.id()));
     unchecked.clear();
+    unreliable.clear();
     failed = false;
     long copied = 0;
     for (LedgerMetadata ledger : mine) {
       try {
         Optional<LedgerMetadata> closed = ledgers.closed(ledger);
         if (closed.isPresent()) {
-          copied += copyMissing(closed.get());
+          copied += ZooKeepers.call(() -> copyMissing(closed.get()));
         } else {
           unchecked.add(ledger.getLedgerId());
         }
       } catch (IOException e) {
-        LOG.warn("Could not refill ledger {}: {}", ledger.getLedgerId(), e.toString());
+        if (!failed) {
+          LOG.warn("Could not refill ledger {}: {}", ledger.getLedgerId(), e.toString());
+        }
         unchecked.add(ledger.getLedgerId());
         failed = true;
       }
@@ -78,34 +88,80 @@ final class Refill {
     return copied;
   }
 
-  private int copyMissing(LedgerMetadata ledger) throws IOException {
-    List<Long> missing = new ArrayList<>();
+  private int copyMissing(LedgerMetadata ledger) throws Exception {
+    long id = ledger.getLedgerId();
+    byte[] password = ledger.getPassword();
+    DigestManager digests =
+        DigestManager.instantiate(
+            id, password, DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, /* useV2Protocol= */ false);
+    int copied = 0;
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
-      if (ledger.getEnsembleAt(entry).contains(bookie.id()) && !has(ledger, entry)) {
-        missing.add(entry);
+      List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
+      if (holders.remove(bookie.id()) && !has(id, entry, digests)) {
+        if (bookie.server().getBookie().isReadOnly()) {
+          throw new IOException("this bookie takes no entries now");
+        }
+        byte[] intact = fetch(id, entry, holders, digests);
+        bookie.storage().setMasterKey(id, DigestManager.generateMasterKey(password));
+        bookie.storage().addEntry(Unpooled.wrappedBuffer(intact));
+        copied++;
       }
     }
-    if (missing.isEmpty()) {
-      return 0;
-    }
-    byte[] key = ZooKeepers.call(() -> DigestManager.generateMasterKey(ledger.getPassword()));
-    bookie.storage().setMasterKey(ledger.getLedgerId(), key);
-    EntryCopier.Batch batch = copier.newBatch(ledger.getLedgerId(), ledger);
-    for (int from = 0; from < missing.size(); from += COPY_AT_ONCE) {
-      if (bookie.server().getBookie().isReadOnly()) {
-        throw new IOException("this bookie takes no entries now");
-      }
-      Ledgers.await(
-          CompletableFuture.allOf(
-              missing.subList(from, Math.min(missing.size(), from + COPY_AT_ONCE)).stream()
-                  .map(batch::copyFromAvailable)
-                  .toArray(CompletableFuture[]::new)));
-    }
-    return missing.size();
+    return copied;
   }
 
-  private boolean has(LedgerMetadata ledger, long entry) throws IOException {
-    return bookie.storage().ledgerExists(ledger.getLedgerId())
-        && ZooKeepers.call(() -> bookie.storage().entryExists(ledger.getLedgerId(), entry));
+  private boolean has(long ledger, long entry, DigestManager digests) {
+    try {
+      if (!scrubbing) {
+        return bookie.storage().entryExists(ledger, entry);
+      }
+      ByteBuf stored = bookie.storage().getEntry(ledger, entry);
+      try {
+        digests.verifyDigestAndReturnData(entry, stored);
+        return true;
+      } finally {
+        stored.release();
+      }
+    } catch (Exception absentOrDamaged) {
+      return false;
+    }
+  }
+
+  private byte[] fetch(long ledger, long entry, List<BookieId> peers, DigestManager digests)
+      throws IOException {
+    peers.sort(Comparator.comparing(unreliable::contains));
+    for (BookieId peer : peers) {
+      try {
+        byte[] bytes = Ledgers.await(read(peer, ledger, entry));
+        digests.verifyDigestAndReturnData(entry, Unpooled.wrappedBuffer(bytes));
+        return bytes;
+      } catch (IOException | BKException e) {
+        unreliable.add(peer);
+      }
+    }
+    throw new IOException("none of %s gave entry %d intact".formatted(peers, entry));
+  }
+
+  /** The entry as the peer stores it, with its header and digest. */
+  private CompletableFuture<byte[]> read(BookieId peer, long ledger, long entry) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    ledgers
+        .client()
+        .getClientCtx()
+        .getBookieClient()
+        .readEntry(
+            peer,
+            ledger,
+            entry,
+            (code, ledgerId, entryId, bytes, context) -> {
+              if (code == BKException.Code.OK) {
+                result.complete(ByteBufUtil.getBytes(bytes));
+              } else {
+                result.completeExceptionally(BKException.create(code));
+              }
+            },
+            null,
+            BookieProtocol.FLAG_NONE);
+    return result;
   }
 }

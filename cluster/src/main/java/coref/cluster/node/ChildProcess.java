@@ -84,12 +84,12 @@ final class ChildProcess {
     command.addAll(child.jvmOptions());
     command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
     ProcessBuilder builder =
-        new ProcessBuilder(command).directory(node.path("tmp").toFile()).redirectErrorStream(true);
+        new ProcessBuilder(command).directory(Path.of(node.dir()).toFile()).redirectErrorStream(true);
     builder.environment().put("CLASSPATH", Jvm.classPath());
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     builder.environment().putAll(child.environment());
     try {
-      Files.createDirectories(node.path("tmp"));
+      clearScratch();
       process = builder.start();
       LOG.info("Started the {}, pid {}", name(), process.pid());
       relayOutput(process);
@@ -97,6 +97,16 @@ final class ChildProcess {
       Files.writeString(pidFile, process.pid() + "\n");
     } catch (IOException e) {
       LOG.error("Starting the {}: {}", name(), e.toString());
+    }
+  }
+
+  /** A child that died left the native libraries that it had unpacked. */
+  private void clearScratch() {
+    try {
+      DurableFiles.deleteTree(Jvm.scratch(node, name()));
+      Files.createDirectories(Jvm.scratch(node, name()));
+    } catch (IOException e) {
+      LOG.warn("Could not clear the scratch folder of the {}: {}", name(), e.toString());
     }
   }
 

@@ -52,9 +52,13 @@ public final class Jvm {
     OPENED.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-Djava.net.preferIPv4Stack=true");
-    options.add("-Djava.io.tmpdir=" + node.path("tmp"));
+    options.add("-Djava.io.tmpdir=" + scratch(node, name));
     logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));
     return options;
+  }
+
+  static Path scratch(NodeConfig node, String name) {
+    return node.path("tmp").resolve(name);
   }
 
   /** Gives this JVM a bounded log, echoed to standard error. Call it before anything logs. */

@@ -60,8 +60,6 @@ public final class Node {
             "Another node is running in %s. Stop it, or give this one its own --dir."
                 .formatted(config.dir()));
       }
-      // Children that died left the native libraries that they had unpacked.
-      DurableFiles.deleteTree(config.path("tmp"));
       Jvm.logLikeChild(config, "node");
       leadProcessGroup();
       config.save();

@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import coref.cluster.bookkeeper.Census;
+import coref.cluster.node.NodeConfig;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.bookkeeper.LedgerIds;
@@ -40,6 +42,9 @@ final class LedgerAppender implements IngestLog.Appender {
 
   /** Enough to replace a silent bookie and a silent voter. */
   private static final Duration GROUP_DEADLINE = Duration.ofSeconds(6);
+
+  /** Enough to move to another voter. On the minority side of a split, it is all that clients wait. */
+  private static final Duration RECONNECT = Duration.ofMillis(1_500);
 
   private static final long IDLE_SECONDS = 10;
 
@@ -118,6 +123,7 @@ final class LedgerAppender implements IngestLog.Appender {
   private void commitOrFail(List<Append> group) {
     long deadline = System.nanoTime() + GROUP_DEADLINE.toNanos();
     try {
+      ledgers.get().awaitTouch(RECONNECT);
       if (!tryCommitToOpenStream(group, deadline)) {
         beginStream(deadline);
         commit(group, deadline);
@@ -166,13 +172,16 @@ final class LedgerAppender implements IngestLog.Appender {
   }
 
   private void beginStream(long deadline) throws IOException {
-    if (!ledgers.get().inTouch() || System.nanoTime() - deadline > 0) {
-      throw new IOException("this node is out of touch with the others");
+    if (System.nanoTime() - deadline > 0) {
+      throw new IOException("they did not answer in time");
     }
-    long id = LedgerIds.newStream();
-    WriteAdvHandle created = await(ledgers.get().create(id), deadline);
-    stream = await(ledgers.get().streams().create(id), deadline);
-    ledger = created;
+    int bookies = await(new Census(ledgers.get()).writable(), deadline).size();
+    if (bookies < NodeConfig.COPIES) {
+      throw new IOException("only %d take writes".formatted(bookies));
+    }
+    // The znode comes first, so a ledger without one is garbage.
+    stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
+    ledger = await(ledgers.get().create(stream.id()), deadline);
   }
 
   /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */

@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import java.util.HashSet;
+import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams;
 import coref.cluster.bookkeeper.Streams.Stream;
@@ -80,7 +82,15 @@ final class LedgerLog implements IngestLog {
   @Override
   public synchronized void trim(Cut published) throws IOException {
     Streams streams = ledgers.get().streams();
-    List<Stream> covered = streams.all().stream().filter(s -> covers(published, s)).toList();
+    // Ledgers are listed before znodes, the reverse of the order in which they are made.
+    Set<Long> orphans = new HashSet<>(ledgers.get().list());
+    orphans.removeIf(id -> !LedgerIds.isStream(id));
+    List<Stream> all = streams.all();
+    all.forEach(stream -> orphans.remove(stream.id()));
+    for (long orphan : orphans) {
+      ledgers.get().delete(orphan);
+    }
+    List<Stream> covered = all.stream().filter(s -> covers(published, s)).toList();
     Set<Stream> abandoned = idle.tooLong(covered);
     for (Stream stream : covered) {
       if (stream.sealed() || abandoned.contains(stream)) {

@@ -1,5 +1,6 @@
 package coref.cluster.voter;
 
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.node.Child;
@@ -75,6 +76,8 @@ public final class VoterMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
     Logins.install(node.secret());
+    // The peer reads this when it is made, which is before the settings are.
+    QuorumPeerConfig.setReconfigEnabled(true);
     forgetFourLetterWords();
     Ensemble known = Ensemble.known(node);
     new VoterMain(node, known.idOf(node.address()).orElseThrow()).run(known);

@@ -1,5 +1,6 @@
 package coref.cluster.zookeeper;
 
+import coref.cluster.node.Secret;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,6 +31,7 @@ public final class Registration implements AutoCloseable {
   private static final long GOODBYE_MILLIS = 500;
 
   private final NodeConfig node;
+  private final Secret secret;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("register"));
   private volatile Ensemble ensemble;
@@ -40,16 +42,13 @@ public final class Registration implements AutoCloseable {
 
   public Registration(NodeConfig node) throws IOException {
     this.node = node;
+    this.secret = node.secret();
     this.ensemble = Ensemble.known(node);
   }
 
   /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
   public void start() {
-    try {
-      askPeersForVoters();
-    } catch (IOException e) {
-      LOG.warn("Could not save the list of voters: {}", e.toString());
-    }
+    askPeersForVoters();
     var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_EVERY_MILLIS, MILLISECONDS);
   }
 
@@ -93,21 +92,26 @@ public final class Registration implements AutoCloseable {
     }
   }
 
-  private void askPeersForVoters() throws IOException {
+  private void askPeersForVoters() {
     Set<Address> peers = new HashSet<>(node.seeds());
     peers.addAll(ensemble.voters());
     peers.remove(node.address());
     for (NodeStatus peer :
-        StatusPort.askAll(peers, Port.SUPERVISOR, node.secret(), NodeStatus.class).values()) {
+        StatusPort.askAll(peers, Port.SUPERVISOR, secret, NodeStatus.class).values()) {
       learn(peer.ensemble());
     }
   }
 
-  private void learn(Ensemble heard) throws IOException {
+  /** The children read the file, so what cannot be saved is not yet learned. */
+  private void learn(Ensemble heard) {
     if (heard.version() > ensemble.version()) {
-      heard.save(node);
-      ensemble = heard;
-      LOG.info("The voters are {}", heard.byId());
+      try {
+        heard.save(node);
+        ensemble = heard;
+        LOG.info("The voters are {}", heard.byId());
+      } catch (IOException e) {
+        LOG.warn("Could not save the list of voters: {}", e.toString());
+      }
     }
   }
 

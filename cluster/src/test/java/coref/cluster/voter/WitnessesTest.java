@@ -1,0 +1,66 @@
+package coref.cluster.voter;
+
+import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.node.Address;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** As heard by voter 1 of five, after voter 5 was elected. */
+class WitnessesTest {
+  private static final Ensemble FIVE =
+      Ensemble.founders(IntStream.range(0, 5).mapToObj(i -> new Address("h" + i, 100)).toList());
+
+  private static VoterStatus running(long id) {
+    return new VoterStatus(id, FIVE, 3, 30, 5, true);
+  }
+
+  private static VoterStatus restarted(long id) {
+    return new VoterStatus(id, FIVE, 3, 30, NOBODY, false);
+  }
+
+  private static VoterStatus empty(long id) {
+    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false);
+  }
+
+  private static Witnesses heard(VoterStatus... voters) {
+    return Witnesses.of(FIVE, 1, 5, List.of(voters));
+  }
+
+  @Test
+  void threeRunningVotersAreEnoughAndTwoNeverAre() {
+    assertThat(heard(running(3), running(4), running(5)).enough(false)).isTrue();
+    assertThat(heard(restarted(1), running(4), running(5)).enough(true)).isFalse();
+  }
+
+  @Test
+  void aClusterIsFoundedOnlyByAllItsVoters() {
+    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).enough(false)).isTrue();
+    assertThat(heard(empty(3), empty(4), empty(5)).enough(true)).isFalse();
+  }
+
+  @Test
+  void afterLosingPowerOneAbsentVoterIsGivenUpOnlyAfterAWait() {
+    Witnesses three = heard(restarted(3), restarted(4), restarted(5));
+    assertThat(three.enough(false)).isFalse();
+    assertThat(three.enough(true)).isTrue();
+    assertThat(heard(empty(3), restarted(4), restarted(5)).enough(true)).isFalse();
+  }
+
+  @Test
+  void aFollowerOfAnotherLeaderIsNoWitness() {
+    VoterStatus elsewhere = new VoterStatus(3, FIVE, 3, 30, 2, true);
+    assertThat(heard(elsewhere, running(4), running(5)).enough(true)).isFalse();
+  }
+
+  @Test
+  void aLeaderBehindAnyWitnessIsNotVouchedFor() {
+    VoterStatus laterWrite = new VoterStatus(2, FIVE, 3, 31, NOBODY, false);
+    assertThat(heard(laterWrite, restarted(3)).noneAheadOf(restarted(5))).isFalse();
+    assertThat(heard(empty(2), restarted(3)).noneAheadOf(restarted(5))).isTrue();
+  }
+}
