@@ -1,6 +1,5 @@
 package coref.cluster.bookkeeper;
 
-import org.apache.bookkeeper.versioning.Versioned;
 import coref.cluster.node.Address;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
 
 /** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
 public final class Census {

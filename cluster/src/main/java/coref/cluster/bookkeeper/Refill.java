@@ -93,7 +93,11 @@ final class Refill {
     byte[] password = ledger.getPassword();
     DigestManager digests =
         DigestManager.instantiate(
-            id, password, DigestType.CRC32C, UnpooledByteBufAllocator.DEFAULT, /* useV2Protocol= */ false);
+            id,
+            password,
+            DigestType.CRC32C,
+            UnpooledByteBufAllocator.DEFAULT,
+            /* useV2Protocol= */ false);
     int copied = 0;
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));

@@ -84,7 +84,9 @@ final class ChildProcess {
     command.addAll(child.jvmOptions());
     command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
     ProcessBuilder builder =
-        new ProcessBuilder(command).directory(Path.of(node.dir()).toFile()).redirectErrorStream(true);
+        new ProcessBuilder(command)
+            .directory(Path.of(node.dir()).toFile())
+            .redirectErrorStream(true);
     builder.environment().put("CLASSPATH", Jvm.classPath());
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     builder.environment().putAll(child.environment());

@@ -1,12 +1,12 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.Census;
-import coref.cluster.node.NodeConfig;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.cluster.bookkeeper.Census;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams.Stream;
+import coref.cluster.node.NodeConfig;
 import coref.store.Batch;
 import coref.store.Cut;
 import coref.store.Cut.Position;
@@ -43,7 +43,9 @@ final class LedgerAppender implements IngestLog.Appender {
   /** Enough to replace a silent bookie and a silent voter. */
   private static final Duration GROUP_DEADLINE = Duration.ofSeconds(6);
 
-  /** Enough to move to another voter. On the minority side of a split, it is all that clients wait. */
+  /**
+   * Enough to move to another voter. On the minority side of a split, it is all that clients wait.
+   */
   private static final Duration RECONNECT = Duration.ofMillis(1_500);
 
   private static final long IDLE_SECONDS = 10;

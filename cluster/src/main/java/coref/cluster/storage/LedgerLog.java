@@ -1,6 +1,5 @@
 package coref.cluster.storage;
 
-import java.util.HashSet;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams;
@@ -14,6 +13,7 @@ import coref.store.Cut.Position;
 import coref.store.IngestLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

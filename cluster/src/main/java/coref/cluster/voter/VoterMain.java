@@ -1,6 +1,5 @@
 package coref.cluster.voter;
 
-import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.node.Child;
@@ -22,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.server.command.FourLetterCommands;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

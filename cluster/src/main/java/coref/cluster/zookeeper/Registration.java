@@ -1,6 +1,5 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.node.Secret;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,6 +7,7 @@ import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.NodeStatus;
 import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
 import coref.cluster.node.StatusPort;
 import java.io.IOException;
 import java.util.HashSet;

@@ -17,7 +17,8 @@ class StewardTest {
     return letters.chars().mapToObj(c -> new Address(Character.toString(c), 100)).toList();
   }
 
-  private static String next(String voters, String up, String draining, String silent, String lost) {
+  private static String next(
+      String voters, String up, String draining, String silent, String lost) {
     List<Member> members =
         nodes(up).stream()
             .map(node -> new Member(node.host(), node, true, draining.contains(node.host())))
