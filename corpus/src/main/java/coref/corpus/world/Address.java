@@ -11,7 +11,7 @@ public record Address(Town town, int street, int house, int flat) {
         dice.favoured(country.streets())
             .spell(clerk, 0.3)
             .replace("#", Integer.toString(house))
-            .replace("@", country.placeName(dice).usual());
+            .replace("@", country.placeName(dice));
     if (flat == 0 || clerk.chance(0.15)) {
       return line;
     }

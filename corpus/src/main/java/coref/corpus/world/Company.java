@@ -9,6 +9,10 @@ import java.util.Locale;
 /** One company of a circle's group. Sisters share a brand, an office and their directors. */
 public final class Company implements Entity {
   private static final int FIRST_MEMBER = 8;
+
+  /** About as many companies as one registrar lets choose from the same plain names. */
+  private static final double PLAIN_NAMES = 50_000;
+
   private static final int GIANT_BRANCHES = 400;
   private static final List<Word> SISTERS = Trade.BUSINESS.words("sisters");
   private static final List<Word> AGENTS = Trade.BUSINESS.words("agents");
@@ -63,7 +67,15 @@ public final class Company implements Entity {
             (circle.dice.about("sisters").below(SISTERS.size()) + index) % SISTERS.size());
   }
 
+  /** A registrar refuses a name that is taken, so in a large world most need one more word. */
   private Word brand(Dice choice) {
+    Word wanted = wantedBrand(choice);
+    return choice.chance(PLAIN_NAMES / (double) circle.world.circles())
+        ? wanted
+        : Word.of(BRANDS.coinUsual(choice)).plus(" ", wanted);
+  }
+
+  private Word wantedBrand(Dice choice) {
     return switch (choice.below(10)) {
       case 0, 1 -> latin(founder(Role.HEAD).family());
       case 2 ->
@@ -71,8 +83,8 @@ public final class Company implements Entity {
       case 3 -> Word.of(choice.code("AAA"));
       case 4 -> choice.favoured(BRANDS.common());
       case 5 -> Word.of(circle.town().name().usual()).plus(" ", choice.any(BRANDS.common()));
-      case 6 -> choice.any(BRANDS.common()).plus(" ", latin(circle.origin().placeName(choice)));
-      default -> BRANDS.coin(choice);
+      case 6 -> choice.any(BRANDS.common()).plus(" ", Word.of(circle.origin().placeName(choice)));
+      default -> Word.of(BRANDS.coinUsual(choice));
     };
   }
 
@@ -119,7 +131,7 @@ public final class Company implements Entity {
 
   @Override
   public Phone phone() {
-    return circle.town().landline(dice.about("phone"));
+    return Phone.draw(dice.about("phone"), circle.town().country());
   }
 
   /** The number that the whole group and its officers give. */
@@ -136,7 +148,7 @@ public final class Company implements Entity {
   public String domain() {
     CompanyName name = circle.company(0).name(Years.FIRST_DAY - 1);
     return Letters.slug(name.brand().usual() + name.trade().usual())
-        + circle.dice.about("domain").code("-AA.").toLowerCase(Locale.ROOT)
+        + circle.dice.about("domain").code("-AA9.").toLowerCase(Locale.ROOT)
         + circle.town().country().domain();
   }
 
@@ -152,6 +164,6 @@ public final class Company implements Entity {
 
   /** The name of one of the group's two products or sites. */
   public String product(Dice clerk) {
-    return BRANDS.coin(circle.dice.about("product").about(clerk.below(2))).usual();
+    return BRANDS.coinUsual(circle.dice.about("product").about(clerk.below(2)));
   }
 }

@@ -65,7 +65,7 @@ public record Country(
   }
 
   /** A name for a street or a small town. */
-  Word placeName(Dice dice) {
-    return naming.family().coin(dice);
+  String placeName(Dice dice) {
+    return naming.family().coinUsual(dice);
   }
 }

@@ -13,9 +13,9 @@ public sealed interface Entity permits Person, Company {
   /** The number that the state knows it by. It never changes. */
   String identifier();
 
-  /** A number that nobody else has. */
+  /** A number of its own, unlike a landline or a switchboard. */
   Phone phone();
 
-  /** An address that nobody else has. */
+  /** An address of its own. */
   String email();
 }

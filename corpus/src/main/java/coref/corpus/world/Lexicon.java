@@ -18,7 +18,16 @@ record Lexicon(List<Word> common, double coinedShare, List<List<Word>> parts) {
     return dice.chance(coinedShare) ? coin(dice) : dice.favoured(common);
   }
 
-  Word coin(Dice dice) {
+  /** A coined word in its usual spelling only, which costs much less. */
+  String coinUsual(Dice dice) {
+    StringBuilder word = new StringBuilder();
+    for (List<Word> choices : parts) {
+      word.append(dice.favoured(choices).usual());
+    }
+    return word.toString();
+  }
+
+  private Word coin(Dice dice) {
     Word word = dice.favoured(parts.get(0));
     for (int i = 1; i < parts.size(); i++) {
       word = word.plus("", dice.favoured(parts.get(i)));

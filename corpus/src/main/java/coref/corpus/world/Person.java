@@ -156,7 +156,7 @@ public final class Person implements Entity {
 
   /** The number of the home, which the household shares and keeps when it moves. */
   public Phone landline(int date) {
-    return circle.town().landline(household(date).about("landline"));
+    return Phone.draw(household(date).about("landline"), circle.town().country());
   }
 
   private Dice household(int date) {
@@ -168,8 +168,7 @@ public final class Person implements Entity {
 
   @Override
   public Phone phone() {
-    Dice number = dice.about("mobile");
-    return new Phone(circle.town().country(), number.code("799"), number.code("9999999"));
+    return Phone.draw(dice.about("mobile"), circle.town().country());
   }
 
   @Override
@@ -180,7 +179,7 @@ public final class Person implements Entity {
     String front = choice.chance(0.6) ? given + "." : given.substring(0, 1);
     return front
         + Letters.slug(name.family().usual())
-        + choice.below(circle.kind() == Kind.HOT_NAME ? 100_000_000 : 10_000)
+        + choice.below(circle.kind() == Kind.HOT_NAME ? 1_000_000_000 : 100_000)
         + "@"
         + choice.favoured(MAIL).usual();
   }

@@ -3,6 +3,10 @@ package coref.corpus.world;
 /** A telephone number. */
 public record Phone(Country country, String area, String line) {
 
+  static Phone draw(Dice dice, Country country) {
+    return new Phone(country, Integer.toString(dice.between(100, 999)), dice.code("9999999"));
+  }
+
   /** In the national or the international way. */
   public String written(Dice clerk) {
     return switch (clerk.below(4)) {

@@ -12,7 +12,7 @@ public record Town(Country country, int rank) {
   public Word name() {
     return rank < country.towns().size()
         ? country.towns().get(rank)
-        : Word.of(country.placeName(dice().about("name")).usual());
+        : Word.of(country.placeName(dice().about("name")));
   }
 
   public Word region() {
@@ -23,10 +23,6 @@ public record Town(Country country, int rank) {
     int street = dice.below(20 + STREETS_IN_THE_LARGEST / (rank + 1));
     int house = 1 + (int) (dice.unit() * dice.unit() * 250);
     return new Address(this, street, house, dice.chance(0.25) ? dice.between(1, 40) : 0);
-  }
-
-  Phone landline(Dice dice) {
-    return new Phone(country, dice().about("area").code("299"), dice.code("9999999"));
   }
 
   /** The map is the same under every seed. */
