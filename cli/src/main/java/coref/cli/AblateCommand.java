@@ -7,6 +7,7 @@ import coref.inference.batch.Baseline;
 import coref.inference.batch.FileSource;
 import coref.inference.batch.Resolver;
 import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Counts;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution;
@@ -133,8 +134,8 @@ final class AblateCommand implements Runnable {
 
   /** One worker owns everything and settles; then it samples at rising temperatures. */
   private void printAcceptance(Model model, PrintWriter out) {
-    List<List<Part>> singletons = new ArrayList<>();
-    MentionFiles.read(file, m -> singletons.add(List.of(Part.arrival(0, model.summarize(m)))));
+    List<Whole> singletons = new ArrayList<>();
+    MentionFiles.read(file, m -> singletons.add(Whole.of(Part.arrival(0, model.summarize(m)))));
     OwnedEntities entities = new OwnedEntities(model, singletons);
     Sampler settling = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
     settling.anneal();

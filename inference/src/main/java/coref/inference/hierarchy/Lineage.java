@@ -40,7 +40,7 @@ public final class Lineage {
     }
   }
 
-  public Lineage(List<StoredEntity> before, List<List<Part>> after) {
+  public Lineage(List<StoredEntity> before, List<Whole> after) {
     forebears = new StoredEntity[after.size()];
     if (before.isEmpty()) {
       return;
@@ -48,7 +48,7 @@ public final class Lineage {
     Long2ObjectMap<Claim> largest = new Long2ObjectOpenHashMap<>();
     before.forEach(entity -> largest.put(entity.id(), new Claim(entity)));
     for (int heir = 0; heir < after.size(); heir++) {
-      for (Claim claim : claimsOn(heir, after.get(heir), largest)) {
+      for (Claim claim : claimsOn(heir, after.get(heir).parts(), largest)) {
         if (STRONGEST_FIRST.compare(claim, largest.get(claim.id.id())) < 0) {
           largest.put(claim.id.id(), claim);
         }

@@ -2,8 +2,13 @@ package coref.inference.hierarchy;
 
 import coref.inference.rows.Ids;
 import coref.inference.rows.Members.Page;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Model;
 import coref.model.Summary;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The least that the sampler moves: one mention, or a sealed sub-entity. The mentions of a sealed
@@ -13,20 +18,29 @@ public final class Part {
   private final long entity;
   private final long handle;
   private final List<Page> pages;
-  private final Summary summary;
   private final long fresh;
 
-  /** A mention's keys are derived on first use: most parts are read only to be added up. */
+  // A stored part is unpacked on first use, and written again as it was read.
+  private final byte[] packed;
+  private final Supplier<Summary> unpacker;
+  private Summary summary;
   private long[] keys;
 
-  private Part(
-      long entity, long handle, List<Page> pages, Summary summary, long[] keys, long fresh) {
+  Part(
+      long entity,
+      long handle,
+      List<Page> pages,
+      long fresh,
+      long[] keys,
+      byte[] packed,
+      Supplier<Summary> unpacker) {
     this.entity = entity;
     this.handle = handle;
     this.pages = pages;
-    this.summary = summary;
-    this.keys = keys;
     this.fresh = fresh;
+    this.keys = keys;
+    this.packed = packed;
+    this.unpacker = unpacker;
   }
 
   /** A mention that has just come. */
@@ -34,13 +48,45 @@ public final class Part {
     return mention(Ids.NONE, handle, summary, 1);
   }
 
+  /** A mention that has just come, with its summary as {@link #pack} left it. */
+  public static Part arrival(long handle, byte[] packed, Model model) {
+    return new Part(
+        Ids.NONE, handle, List.of(), 1, null, packed, () -> model.read(new ByteReader(packed)));
+  }
+
   public static Part mention(long entity, long handle, Summary summary, long fresh) {
-    return new Part(entity, handle, List.of(), summary, null, fresh);
+    return new Part(entity, handle, List.of(), fresh, null, null, () -> summary);
   }
 
   public static Part sealed(
       long entity, List<Page> pages, Summary summary, long[] keys, long fresh) {
-    return new Part(entity, Ids.NONE, pages, summary, keys, fresh);
+    return new Part(entity, Ids.NONE, pages, fresh, keys, null, () -> summary);
+  }
+
+  public static byte[] pack(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  /** The keys of all the parts, distinct and ascending. */
+  public static long[] keysOf(List<Part> parts) {
+    int count = 0;
+    for (Part part : parts) {
+      count += part.keys().length;
+    }
+    long[] keys = new long[count];
+    for (Part part : parts) {
+      count -= part.keys().length;
+      System.arraycopy(part.keys(), 0, keys, count, part.keys().length);
+    }
+    Arrays.sort(keys);
+    for (int i = 0; i < keys.length; i++) {
+      if (i == 0 || keys[i] != keys[i - 1]) {
+        keys[count++] = keys[i];
+      }
+    }
+    return Arrays.copyOf(keys, count);
   }
 
   /** Where it is assigned, or {@link Ids#NONE} if nowhere yet. */
@@ -59,7 +105,14 @@ public final class Part {
   }
 
   public Summary summary() {
+    if (summary == null) {
+      summary = unpacker.get();
+    }
     return summary;
+  }
+
+  byte[] packed() {
+    return packed == null ? pack(summary()) : packed;
   }
 
   /** How many of its mentions no snapshot has shown yet. */
@@ -69,7 +122,7 @@ public final class Part {
 
   public long[] keys() {
     if (keys == null) {
-      keys = summary.keys();
+      keys = summary().keys();
     }
     return keys;
   }

@@ -1,5 +1,6 @@
 package coref.inference.hierarchy;
 
+import coref.inference.rows.Ids;
 import coref.inference.rows.Members;
 import coref.inference.rows.Members.Page;
 import coref.model.ByteReader;
@@ -8,62 +9,60 @@ import coref.model.Model;
 import coref.model.Summary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * An entity as it is stored at its home, and as it travels.
+ * An entity as it is stored at its home, and as it travels. Most readers want only its sum, so its
+ * parts are unpacked when asked for.
  *
- * <p>The row holds {@link Members}, the epoch that wrote it, and whether the id was published; each
- * listed mention's fresh count and summary; then for each sealed sub-entity how many of the pages
- * are its own, its fresh count, its keys and its summary. Whatever an earlier epoch wrote has been
- * published since, so nothing has to be rewritten to stop being fresh.
+ * <pre>
+ * members   {@link Members}
+ * stamp     the epoch that wrote the row, and whether the id had been published
+ * sum       the summary of all the parts; left out if they are few and none is sealed
+ * mentions  for each listed handle: whether it is fresh, and its summary
+ * sealed    for each sub-entity: its number of pages, its fresh count, its keys and its summary
+ * </pre>
  *
- * @param published whether a snapshot has shown this id
+ * <p>The largest sub-entity's summary is left out, being the sum less the others, so a giant is not
+ * stored twice. Whatever an earlier epoch wrote has been published since: nothing has to be
+ * rewritten to stop being fresh.
  */
-public record StoredEntity(long id, boolean published, List<Part> parts) {
+public final class StoredEntity {
+  /** Fewer mentions than this are quickly added up. */
+  private static final int SUMMED_FROM = 4;
 
-  public long size() {
-    long size = 0;
-    for (Part part : parts) {
-      size += part.size();
-    }
-    return size;
+  private static final byte[] LEFT_OUT = new byte[0];
+
+  private final long id;
+  private final Model model;
+  private final Members members;
+  private final boolean current;
+  private final boolean published;
+  private final byte[] sum;
+  private final ByteReader rest;
+  private List<Part> parts;
+
+  /** The packed summaries of all the parts but the one that was left out. */
+  private final List<byte[]> others = new ArrayList<>(0);
+
+  public StoredEntity(long id, byte[] row, Model model, long epoch) {
+    this.id = id;
+    this.model = model;
+    rest = new ByteReader(row);
+    members = Members.readFrom(rest);
+    long stamp = rest.varint();
+    current = stamp >> 1 == epoch;
+    published = !current || (stamp & 1) == 1;
+    sum = rest.bytes();
   }
 
-  /** The keys of all the parts, distinct and ascending. */
-  public long[] keys() {
-
-    int count = 0;
-    for (Part part : parts) {
-      count += part.keys().length;
-    }
-    long[] keys = new long[count];
-    for (Part part : parts) {
-      count -= part.keys().length;
-      System.arraycopy(part.keys(), 0, keys, count, part.keys().length);
-    }
-    Arrays.sort(keys);
-    for (int i = 0; i < keys.length; i++) {
-      if (i == 0 || keys[i] != keys[i - 1]) {
-        keys[count++] = keys[i];
-      }
-    }
-    return Arrays.copyOf(keys, count);
+  /** A published id with no mentions yet. */
+  public static StoredEntity empty(long id, Model model) {
+    return new StoredEntity(id, row(List.of(), null, true, 0), model, 0);
   }
 
-  /** The summary of some parts, for reading only: that of a single part is not copied. */
-  public static Summary sum(Model model, List<Part> parts) {
-    if (parts.size() == 1) {
-      return parts.get(0).summary();
-    }
-    Summary sum = model.empty();
-    for (Part part : parts) {
-      sum.add(part.summary());
-    }
-    return sum;
-  }
-
-  public byte[] toRow(long epoch) {
+  public static byte[] row(List<Part> parts, Summary sum, boolean published, long epoch) {
     List<Part> mentions = new ArrayList<>(parts.size());
     List<Part> sealed = new ArrayList<>(0);
     List<Page> pages = new ArrayList<>(0);
@@ -76,33 +75,85 @@ public record StoredEntity(long id, boolean published, List<Part> parts) {
     ByteWriter out = new ByteWriter();
     new Members(handles, pages).writeTo(out);
     out.varint(epoch << 1 | (published ? 1 : 0));
+    out.bytes(sealed.isEmpty() && parts.size() < SUMMED_FROM ? LEFT_OUT : Part.pack(sum));
     for (Part part : mentions) {
-      part.summary().writeTo(out.varint(part.fresh()));
+      out.varint(part.fresh()).bytes(part.packed());
     }
+    Part largest = sealed.stream().max(Comparator.comparingLong(Part::size)).orElse(null);
     for (Part part : sealed) {
-      part.summary()
-          .writeTo(out.varint(part.pages().size()).varint(part.fresh()).longs(part.keys()));
+      out.varint(part.pages().size()).varint(part.fresh()).longs(part.keys());
+      out.bytes(part == largest ? LEFT_OUT : part.packed());
     }
     return out.toBytes();
   }
 
-  public static StoredEntity fromRow(long id, byte[] row, Model model, long epoch) {
-    ByteReader in = new ByteReader(row);
-    Members members = Members.readFrom(in);
-    long stamp = in.varint();
-    boolean current = stamp >> 1 == epoch;
-    List<Part> parts = new ArrayList<>(members.handles().length);
-    for (long handle : members.handles()) {
-      long fresh = in.varint();
-      parts.add(Part.mention(id, handle, model.read(in), current ? fresh : 0));
+  /** As little of the row as {@link #summary} needs. */
+  public static byte[] head(byte[] row) {
+    StoredEntity entity = new StoredEntity(0, row, null, 0);
+    if (entity.sum.length == 0) {
+      return row;
     }
-    for (int page = 0; in.hasMore(); ) {
-      List<Page> pages = members.pages().subList(page, page + in.count());
-      page += pages.size();
-      long fresh = in.varint();
-      long[] keys = in.longs();
-      parts.add(Part.sealed(id, pages, model.read(in), keys, current ? fresh : 0));
+    ByteWriter out = new ByteWriter();
+    new Members(new long[0], List.of()).writeTo(out);
+    return out.varint(0).bytes(entity.sum).toBytes();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Whether a snapshot has shown this id. */
+  public boolean published() {
+    return published;
+  }
+
+  public long size() {
+    return members.size();
+  }
+
+  /** The summary of all its mentions, for reading only. */
+  public Summary summary() {
+    return sum.length == 0 ? whole().summary() : unpack(sum);
+  }
+
+  /** Its parts, with a sum of the caller's own. */
+  public Whole whole() {
+    return sum.length == 0 ? Whole.of(parts(), model) : new Whole(parts(), unpack(sum), false);
+  }
+
+  public List<Part> parts() {
+    if (parts == null) {
+      parts = new ArrayList<>(members.handles().length);
+      for (long handle : members.handles()) {
+        parts.add(readPart(handle, List.of()));
+      }
+      for (int page = 0; rest.hasMore(); ) {
+        List<Page> pages = members.pages().subList(page, page + rest.count());
+        page += pages.size();
+        parts.add(readPart(Ids.NONE, pages));
+      }
     }
-    return new StoredEntity(id, !current || (stamp & 1) == 1, parts);
+    return parts;
+  }
+
+  private Part readPart(long handle, List<Page> pages) {
+    long fresh = rest.varint() * (current ? 1 : 0);
+    long[] keys = handle == Ids.NONE ? rest.longs() : null;
+    byte[] packed = rest.bytes();
+    if (packed.length == 0) {
+      return new Part(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
+    }
+    others.add(packed);
+    return new Part(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
+  }
+
+  private Summary sumLessTheOthers() {
+    Summary largest = unpack(sum);
+    others.forEach(packed -> largest.remove(unpack(packed)));
+    return largest;
+  }
+
+  private Summary unpack(byte[] packed) {
+    return model.read(new ByteReader(packed));
   }
 }

@@ -2,17 +2,14 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
 import coref.model.Model;
 import coref.model.Summary;
 
 /** A new mention on its way to its first home. Its summary stays packed until it is sampled. */
 record Arrival(long handle, long nameKey, long furtherKey, byte[] summary) {
   static Arrival of(long handle, Summary summary) {
-    ByteWriter out = new ByteWriter();
-    summary.writeTo(out);
-    return new Arrival(handle, summary.nameKey(), summary.furtherKey(), out.toBytes());
+
+    return new Arrival(handle, summary.nameKey(), summary.furtherKey(), Part.pack(summary));
   }
 
   void send(long home, Mail mail) {
@@ -29,6 +26,6 @@ record Arrival(long handle, long nameKey, long furtherKey, byte[] summary) {
   }
 
   Part toPart(Model model) {
-    return Part.arrival(handle, model.read(new ByteReader(summary)));
+    return Part.arrival(handle, summary, model);
   }
 }

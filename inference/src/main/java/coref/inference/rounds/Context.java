@@ -40,7 +40,7 @@ record Context(
   }
 
   StoredEntity entity(long id, byte[] row, Model model) {
-    return StoredEntity.fromRow(id, row, model, epoch);
+    return new StoredEntity(id, row, model, epoch);
   }
 
   /** The entity at its home, or null. */

@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Whole;
 import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
 import coref.inference.sampler.Sampler;
@@ -28,8 +29,8 @@ public final class Fitting {
 
   /** One worker owns every mention. */
   public static int[] partition(Model model, List<Summary> mentions) {
-    List<List<Part>> singletons = new ArrayList<>(mentions.size());
-    mentions.forEach(mention -> singletons.add(List.of(Part.arrival(singletons.size(), mention))));
+    List<Whole> singletons = new ArrayList<>(mentions.size());
+    mentions.forEach(mention -> singletons.add(Whole.of(Part.arrival(singletons.size(), mention))));
     OwnedEntities entities = new OwnedEntities(model, singletons);
     Sampler sampler = new Sampler(entities, Tactics.STANDARD, 0, new Effort());
     sampler.anneal();

@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
@@ -62,7 +63,7 @@ record Gather(Context context, Slice review) implements Stage {
           first + review.first(span),
           first + review.last(span),
           (entity, row) -> {
-            restless.put(entity, key -> true);
+            restless.put(entity, Owner.ALL_KEYS);
             return true;
           });
     }
@@ -72,12 +73,14 @@ record Gather(Context context, Slice review) implements Stage {
   /** A revised mention starts alone, since it may have become someone else's. */
   private static void revise(StoredEntity entity, List<Revision> all, Owner owner, Mail mail) {
     owner.discount(entity);
-    List<List<Part>> start = new ArrayList<>();
-    start.add(Revision.remaining(entity, all, owner.model(), mail));
-    start.removeIf(List::isEmpty);
-    Revision.placed(entity.id(), all, owner.model(), mail).forEach(p -> start.add(List.of(p)));
+    List<Part> remaining = Revision.remaining(entity, all, owner.model(), mail);
+    List<Whole> start = new ArrayList<>();
+    if (!remaining.isEmpty()) {
+      start.add(Whole.of(remaining, owner.model()));
+    }
+    Revision.placed(entity.id(), all, owner.model(), mail).forEach(p -> start.add(Whole.of(p)));
     owner.sample(
-        new SuperEntity(entity.id(), List.of(entity), start, true, key -> true),
+        new SuperEntity(entity.id(), List.of(entity), start, true, Owner.ALL_KEYS),
         Sampler::reconsiderAll);
   }
 
@@ -87,8 +90,9 @@ record Gather(Context context, Slice review) implements Stage {
 
   private static void resolve(long home, List<Arrival> arrivals, Owner owner) {
     arrivals.sort(Comparator.comparingLong(Arrival::handle));
-    List<List<Part>> singletons = new ArrayList<>(arrivals.size());
-    arrivals.forEach(arrival -> singletons.add(List.of(arrival.toPart(owner.model()))));
-    owner.sample(new SuperEntity(home, List.of(), singletons, false, key -> true), Sampler::anneal);
+    List<Whole> singletons = new ArrayList<>(arrivals.size());
+    arrivals.forEach(arrival -> singletons.add(Whole.of(arrival.toPart(owner.model()))));
+    owner.sample(
+        new SuperEntity(home, List.of(), singletons, false, Owner.ALL_KEYS), Sampler::anneal);
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.hierarchy.StoredEntity;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
@@ -32,6 +33,7 @@ record Offer(Context context) implements Stage {
    *
    * @param key the rarest that it shares with the candidate
    * @param close whether they share so much that, if they do not merge, a part may be misplaced
+   * @param row all of it if they are close, and otherwise only its sum
    */
   record Copy(long entity, long key, boolean close, byte[] row) {
     /** By candidate. */
@@ -61,12 +63,13 @@ record Offer(Context context) implements Stage {
               List<Votes> best = row == null ? List.of() : best(pairs);
               for (Votes votes : best) {
                 Pair pair = votes.rarest;
+                boolean close = votes.votes >= CLOSE;
                 mail.send(Channels.OFFERS, pair.candidate())
                     .fixed64(pair.candidate())
                     .fixed64(entity)
                     .fixed64(pair.key())
-                    .varint(votes.votes >= CLOSE ? 1 : 0)
-                    .bytes(row);
+                    .varint(close ? 1 : 0)
+                    .bytes(close ? row : StoredEntity.head(row));
               }
               tally.add(Counts.OFFERS, best.size());
             });

@@ -64,10 +64,10 @@ record Own(Context context) implements Stage {
     int first = 0;
     for (int i = 0; i < visits.size(); i++) {
       int parts = entities.get(i).parts().size();
-      if (hosted && i > 0) {
-        sampler.follow(first, 0, visits.get(i).key());
-      }
-      for (int part = first; part < first + parts && visits.get(i).row().length > 0; part++) {
+      boolean followed = hosted && i > 0 && sampler.follow(first, 0, visits.get(i).key());
+      // A lone mention that has joined its host has just been scored there.
+      boolean settled = visits.get(i).row().length == 0 || (followed && parts == 1);
+      for (int part = first; part < first + parts && !settled; part++) {
         sampler.reconsider(part);
       }
       first += parts;

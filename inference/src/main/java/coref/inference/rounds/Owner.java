@@ -4,6 +4,7 @@ import coref.inference.hierarchy.Lineage;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Tables;
@@ -25,11 +26,15 @@ import java.util.function.LongPredicate;
 
 /** One worker in one stage: samples super-entities one after another, and sends the outcomes. */
 final class Owner {
+  static final LongPredicate ALL_KEYS = key -> true;
+  static final LongPredicate NO_KEYS = key -> false;
+
   private final Context context;
   private final Model model;
   private final Tables tables;
   private final Shard shard;
   private final Mail mail;
+  private final Postings postings;
   private final Effort effort = new Effort();
   private final LongSet minted = new LongOpenHashSet();
   private long gain;
@@ -42,17 +47,17 @@ final class Owner {
    * @param before the stored entities that it consists of
    * @param start their parts and any new ones, as the search finds them
    * @param rewrite whether the parts differ from the stored ones even if none moves
-   * @param probes keys to look for candidates by, besides those that are new to an entity
+   * @param probes keys by which to look for candidates, however many hold them
    */
   record SuperEntity(
       long host,
       List<StoredEntity> before,
-      List<List<Part>> start,
+      List<Whole> start,
       boolean rewrite,
       LongPredicate probes) {
 
     static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
-      List<List<Part>> start = entities.stream().map(StoredEntity::parts).toList();
+      List<Whole> start = entities.stream().map(StoredEntity::whole).toList();
       return new SuperEntity(host, entities, start, false, probes);
     }
   }
@@ -63,6 +68,7 @@ final class Owner {
     this.tables = context.tables();
     this.shard = shard;
     this.mail = mail;
+    this.postings = new Postings(context, mail);
   }
 
   Model model() {
@@ -76,13 +82,13 @@ final class Owner {
 
   /** Counts the score of an entity as it is, before {@link Revision} changes its summaries. */
   void discount(StoredEntity entity) {
-    gain -= StoredEntity.sum(model, entity.parts()).score();
+    gain -= entity.summary().score();
   }
 
   /** Lets {@code opening} begin the search, settles it, and records what came out. */
   void sample(SuperEntity group, Consumer<Sampler> opening) {
-    List<List<Part>> after = group.start;
-    if (after.size() > 1 || after.get(0).size() > 1) {
+    List<Whole> after = group.start;
+    if (after.size() > 1 || after.get(0).parts().size() > 1) {
       OwnedEntities entities = new OwnedEntities(model, group.start);
       gain -= group.rewrite ? 0 : entities.score();
       Sampler sampler =
@@ -92,14 +98,14 @@ final class Owner {
       gain += entities.score();
       after = entities.entities();
     } else if (group.rewrite) {
-      gain += after.get(0).get(0).summary().score();
+      gain += after.get(0).summary().score();
     }
     record(group, after);
   }
 
   /** Records the parts as they are, with no search. */
   void keep(SuperEntity group) {
-    group.start.forEach(parts -> gain += StoredEntity.sum(model, parts).score());
+    group.start.forEach(whole -> gain += whole.summary().score());
     record(group, group.start);
   }
 
@@ -109,21 +115,23 @@ final class Owner {
     Counts.add(effort, tally);
   }
 
-  private void record(SuperEntity group, List<List<Part>> after) {
+  private void record(SuperEntity group, List<Whole> after) {
     Lineage lineage = new Lineage(group.before, after);
     entitiesMade += after.size() - group.before.size();
     for (Lineage.Retired retired : lineage.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
-      Postings.update(context, entity, null, key -> false, group.host, mail);
+      postings.update(entity.id(), entity.parts(), List.of(), NO_KEYS, false, group.host);
     }
     for (int heir = 0; heir < after.size(); heir++) {
       record(group, lineage.forebear(heir), after.get(heir));
     }
   }
 
-  private void record(SuperEntity group, StoredEntity forebear, List<Part> parts) {
+  private void record(SuperEntity group, StoredEntity forebear, Whole whole) {
+    List<Part> parts = whole.parts();
+    List<Part> old = forebear == null ? List.of() : forebear.parts();
     long id = forebear == null ? mint(group.host, parts.get(0)) : forebear.id();
     int joined = 0;
     for (Part part : parts) {
@@ -132,18 +140,19 @@ final class Owner {
         assign(part, id);
       }
     }
-    boolean shrank = forebear != null && parts.size() - joined < forebear.parts().size();
+    boolean shrank = parts.size() - joined < old.size();
     if (joined == 0 && !shrank && !group.rewrite) {
-      Postings.update(context, forebear, forebear, group.probes, group.host, mail);
+      postings.update(id, old, old, group.probes, false, group.host);
       return;
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
-    StoredEntity entity = new StoredEntity(id, forebear != null && forebear.published(), sealed);
-    Outcomes.store(id, entity.toRow(context.epoch()), mail);
+    boolean published = forebear != null && forebear.published();
+    Outcomes.store(id, StoredEntity.row(sealed, whole.summary(), published, context.epoch()), mail);
     // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
-    boolean transformed = forebear == null || shrank || 2 * entity.size() > 3 * forebear.size();
-    LongPredicate probes = transformed ? key -> true : group.probes;
-    Postings.update(context, forebear, entity, probes, group.host, mail);
+    boolean transformed =
+        forebear == null || shrank || 2 * whole.summary().size() > 3 * forebear.size();
+    postings.update(
+        id, old, sealed, forebear == null ? ALL_KEYS : group.probes, transformed, group.host);
   }
 
   private void assign(Part part, long entity) {

@@ -1,18 +1,21 @@
 package coref.inference.rounds;
 
-import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Sharding;
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Tells the key index how an entity's keys have changed, and by which it looks for candidates. */
-final class Postings {
+record Postings(Context context, Mail mail) {
+  /** A key is rare if no more entities than this hold it. */
+  private static final int RARE = 4;
+
   private static final int ADDS = 1;
   private static final int REMOVES = 2;
   private static final int PROBES = 4;
-  private static final int FLAGS = 3;
-
-  private Postings() {}
+  private static final int INSISTS = 8;
+  private static final int FLAGS = 4;
 
   /**
    * One entity's news about one key.
@@ -33,8 +36,9 @@ final class Postings {
       return (flags & REMOVES) != 0;
     }
 
-    boolean probes() {
-      return (flags & PROBES) != 0;
+    /** Whether it looks for candidates in a block of so many. */
+    boolean probes(long holders) {
+      return (flags & (holders <= RARE ? PROBES : INSISTS)) != 0;
     }
 
     int rank() {
@@ -42,33 +46,45 @@ final class Postings {
     }
   }
 
+  private static int rank(List<Part> parts) {
+    long size = 0;
+    for (Part part : parts) {
+      size += part.size();
+    }
+    return rank(size);
+  }
+
   /** The size in powers of eight: coarse, since a change of rank rewrites all of the postings. */
   static int rank(long size) {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / 3;
   }
 
-  /** Either of the entity's two states may be null. A key that is new to it is always probed. */
-  static void update(
-      Context context,
-      StoredEntity before,
-      StoredEntity after,
-      LongPredicate probes,
-      long host,
-      Mail mail) {
+  /**
+   * Posts the difference between an entity's parts before and after, either of which may be none.
+   *
+   * @param insists keys by which it looks for candidates, however many hold them
+   * @param transformed whether it looks by all of its rare keys, or only by those that are new
+   */
+  void update(
+      long entity,
+      List<Part> before,
+      List<Part> after,
+      LongPredicate insists,
+      boolean transformed,
+      long host) {
     if (context.settings().placement() != Settings.Placement.EDGES) {
       return;
     }
-    long entity = before == null ? after.id() : before.id();
-    long[] had = before == null ? new long[0] : before.keys();
-    long[] has = after == null ? new long[0] : after == before ? had : after.keys();
-    int rank = after == null ? 0 : rank(after.size());
-    boolean reranked = had.length > 0 && rank != rank(before.size());
+    long[] had = Part.keysOf(before);
+    long[] has = after == before ? had : Part.keysOf(after);
+    int rank = rank(after);
+    boolean reranked = rank != rank(before);
     for (int i = 0, j = 0; i < had.length || j < has.length; ) {
       int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
       long key = order < 0 ? had[i] : has[j];
       int flags = order < 0 ? REMOVES : order > 0 ? ADDS : 0;
-      if (order >= 0 && !context.rescoring() && (order > 0 || probes.test(key))) {
-        flags |= PROBES;
+      if (order >= 0 && !context.rescoring()) {
+        flags |= insists.test(key) ? PROBES | INSISTS : order > 0 || transformed ? PROBES : 0;
       }
       if (flags != 0 || reranked) {
         mail.send(Channels.POSTINGS, Sharding.key(key))

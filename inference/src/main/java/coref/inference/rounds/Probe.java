@@ -42,7 +42,8 @@ record Probe(Context context) implements Stage {
                 shard.put(keys, Sharding.key(key), row);
               }
               for (int i = 0; i < block.listed().size(); i++) {
-                pairs[0] += block.listed().get(i).probes() ? pair(key, block, i, mail) : 0;
+                pairs[0] +=
+                    block.listed().get(i).probes(block.holders()) ? pair(key, block, i, mail) : 0;
               }
             });
     tally.add(Counts.PAIRS, pairs[0]);
@@ -54,7 +55,7 @@ record Probe(Context context) implements Stage {
     if (block.holders() <= Block.CAP) {
       for (int other = 0; other < listed.size(); other++) {
         // Two probers are paired once, by the later.
-        if (other < prober || !listed.get(other).probes()) {
+        if (other < prober || !listed.get(other).probes(block.holders())) {
           pairs += pair(key, block, prober, other, mail);
         }
       }
@@ -75,10 +76,11 @@ record Probe(Context context) implements Stage {
   private static int pair(long key, Block block, int prober, int other, Mail mail) {
     Posting ours = block.listed().get(prober);
     Posting theirs = block.listed().get(other);
-    if (prober == other || (theirs.probes() && ours.company() == theirs.company())) {
+    if (prober == other || (theirs.probes(block.holders()) && ours.company() == theirs.company())) {
       return 0;
     }
-    boolean oursTravels = other < prober || (ours.rank() == theirs.rank() && !theirs.probes());
+    boolean oursTravels =
+        other < prober || (ours.rank() == theirs.rank() && !theirs.probes(block.holders()));
     Pair pair = new Pair((oursTravels ? theirs : ours).entity(), key, block.holders());
     pair.send((oursTravels ? ours : theirs).entity(), mail);
     return 1;

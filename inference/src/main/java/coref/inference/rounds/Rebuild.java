@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -18,12 +19,13 @@ record Rebuild(Context context) implements Stage {
         .drain(
             (id, revisions) -> {
               StoredEntity stored = owner.load(id);
-              StoredEntity entity = stored == null ? new StoredEntity(id, true, List.of()) : stored;
+              StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
               owner.discount(entity);
               List<Part> parts = Revision.remaining(entity, revisions, owner.model(), mail);
               parts.addAll(Revision.placed(id, revisions, owner.model(), mail));
-              List<List<Part>> start = parts.isEmpty() ? List.of() : List.of(parts);
-              owner.keep(new SuperEntity(id, List.of(entity), start, true, key -> false));
+              List<Whole> start =
+                  parts.isEmpty() ? List.of() : List.of(Whole.of(parts, owner.model()));
+              owner.keep(new SuperEntity(id, List.of(entity), start, true, Owner.NO_KEYS));
             });
     owner.report(tally);
   }

@@ -25,10 +25,9 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
 
   private static void send(
       long entity, boolean withdraws, long handle, long page, Summary summary, Mail mail) {
-    ByteWriter packed = new ByteWriter();
-    summary.writeTo(packed);
+
     ByteWriter out = mail.send(Channels.REVISIONS, entity).fixed64(entity);
-    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(packed.toBytes());
+    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(Part.pack(summary));
   }
 
   /** By entity. */

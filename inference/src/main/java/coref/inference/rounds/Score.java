@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.sampler.Effort;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -67,7 +68,7 @@ record Score(Context context) implements Stage {
   /** One end of an edge. */
   private static final class Side {
     private final Model model;
-    private final List<Part> parts;
+    private final StoredEntity entity;
     private final Summary summary;
     private Long2ObjectMap<Holders> holders;
 
@@ -76,12 +77,12 @@ record Score(Context context) implements Stage {
 
     Side(StoredEntity entity, Model model) {
       this.model = model;
-      this.parts = entity.parts();
-      this.summary = StoredEntity.sum(model, parts);
+      this.entity = entity;
+      this.summary = entity.summary();
     }
 
     long gainOfLeaving(long key, Side other, Effort effort) {
-      if (parts.size() == 1) {
+      if (summary.size() == 1) {
         return 0;
       }
       if (holders == null) {
@@ -97,12 +98,12 @@ record Score(Context context) implements Stage {
     }
 
     private Holders holdersOf(long key) {
-      List<Part> some = new ArrayList<>(parts);
+      List<Part> some = new ArrayList<>(entity.parts());
       some.removeIf(part -> !part.holds(key));
-      if (some.isEmpty() || some.size() == parts.size()) {
+      if (some.isEmpty() || some.size() == entity.parts().size()) {
         return new Holders(null, 0);
       }
-      Summary sum = StoredEntity.sum(model, some);
+      Summary sum = Whole.of(some, model).summary();
       return new Holders(sum, summary.hold(sum));
     }
   }

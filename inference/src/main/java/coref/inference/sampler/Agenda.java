@@ -20,6 +20,7 @@ final class Agenda {
   private final boolean[] unsure;
   private final Queue<Entity> merges = new ArrayDeque<>();
   private final Queue<Entity> splits = new ArrayDeque<>();
+  private boolean thorough;
 
   Agenda(OwnedEntities entities, KeyIndex index) {
     this.entities = entities;
@@ -75,22 +76,38 @@ final class Agenda {
   }
 
   /**
-   * The next entity that may want to come apart, or null. If its size has changed by a third, its
-   * parts are visited again: that keeps the visits of a growing entity linear in its size.
+   * The next entity that may want to come apart, or null. Looking costs the entity's size, so one
+   * that had settled before is looked at only if more of its mentions contradict each other, if it
+   * has shrunk, or if its size has passed a power of two. Then its parts are visited again too.
    */
   Entity nextToSplit() {
     for (Entity entity; (entity = splits.poll()) != null; ) {
       entity.awaitsSplits = false;
-      if (entity.parts.size() > 1) {
-        long size = entity.summary.size();
-        if (entity.parts.size() > 2 && 3 * Math.abs(size - entity.sizeWhenVisited) >= size) {
-          entity.sizeWhenVisited = size;
-          entity.parts.forEach(this::add);
-        }
+      if (entity.parts.size() < 2) {
+        continue;
+      }
+      long size = entity.summary.size();
+      long dissent = entity.summary.dissent();
+      boolean resized = Long.highestOneBit(size) != Long.highestOneBit(entity.sizeWhenVisited);
+      boolean troubled = size < entity.sizeWhenVisited || dissent > entity.dissentWhenVisited;
+      entity.sizeWhenVisited = size;
+      entity.dissentWhenVisited = dissent;
+      if (resized && entity.parts.size() > 2) {
+        entity.parts.forEach(this::add);
+      }
+      if (thorough || resized || troubled) {
         return entity;
       }
     }
     return null;
+  }
+
+  /** Notes that nothing has settled yet. */
+  void doubtEverything() {
+    thorough = true;
+    for (int part = 0; part < queued.length; part++) {
+      arrived(part);
+    }
   }
 
   /** Whether the part came to its entity during this search. */

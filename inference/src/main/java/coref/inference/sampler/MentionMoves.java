@@ -24,7 +24,7 @@ record MentionMoves(
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
       return false; // Nowhere to go, or no way back.
     }
-    Summary summary = entities.summaryOf(part);
+    Summary summary = present == alone ? home.summary : entities.summaryOf(part);
     long held = 0;
     if (present != alone) {
       held = home.summary.hold(summary);

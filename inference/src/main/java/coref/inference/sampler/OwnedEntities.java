@@ -1,6 +1,7 @@
 package coref.inference.sampler;
 
 import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Whole;
 import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,21 +37,24 @@ public final class OwnedEntities {
     boolean awaitsMerges;
     boolean awaitsSplits;
     long sizeWhenVisited;
+    long dissentWhenVisited;
   }
 
-  public OwnedEntities(Model model, List<List<Part>> entities) {
+  /** Takes over the sums. */
+  public OwnedEntities(Model model, List<Whole> entities) {
     this.model = model;
-    entities.forEach(parts::addAll);
+    entities.forEach(entity -> parts.addAll(entity.parts()));
     entityOf = new Entity[parts.size()];
     position = new int[parts.size()];
     int next = 0;
-    for (List<Part> members : entities) {
+    for (Whole whole : entities) {
       Entity entity = new Entity();
-      for (int i = 0; i < members.size(); i++) {
+      for (int i = 0; i < whole.parts().size(); i++) {
         enlist(next++, entity);
       }
-      entity.borrowed = members.size() == 1;
-      entity.summary = sum(entity.parts);
+      entity.borrowed = whole.borrowed();
+      entity.summary = whole.summary();
+      entity.dissentWhenVisited = entity.summary.dissent();
       entity.sizeWhenVisited = entity.summary.size();
     }
     count = entities.size();
@@ -90,15 +94,16 @@ public final class OwnedEntities {
     return entities;
   }
 
-  /** The {@link #partition}, as parts. */
-  public List<List<Part>> entities() {
-    List<List<Part>> entities = new ArrayList<>(count);
+  /** The entities of the {@link #partition}. */
+  public List<Whole> entities() {
+    List<Whole> entities = new ArrayList<>(count);
     for (int[] members : partition()) {
       List<Part> entity = new ArrayList<>(members.length);
       for (int member : members) {
         entity.add(parts.get(member));
       }
-      entities.add(entity);
+      Entity sampled = entityOf[members[0]];
+      entities.add(new Whole(entity, sampled.summary, sampled.borrowed));
     }
     return entities;
   }
@@ -144,7 +149,7 @@ public final class OwnedEntities {
       count++;
       target = new Entity();
       target.summary = summary;
-      target.borrowed = moved.size() == 1;
+      target.borrowed = whole ? source.borrowed : moved.size() == 1;
     } else {
       if (target.borrowed) {
         target.summary = copyOf(target.parts.getInt(0));

@@ -91,26 +91,23 @@ public final class Sampler {
   }
 
   public void reconsiderAll() {
-    for (int part = 0; part < entities.parts(); part++) {
-      reconsider(part);
-    }
+    agenda.doubtEverything();
   }
 
   /**
    * Tries the moves that an edge between two parts' entities was scored by: their merge, or else
-   * the holders of the key going from either to the other.
+   * the holders of the key going from either to the other. Returns whether one was made.
    */
-  public void follow(int part, int other, long key) {
+  public boolean follow(int part, int other, long key) {
     Entity ours = entities.entityOf(part);
     Entity theirs = entities.entityOf(other);
     if (ours == theirs || !tactics.subEntities()) {
-      return;
+      return false;
     }
     mergesAndSplits.merge(ours, theirs, move);
     int block = index.blockOf(key);
-    if (!decide(0) && block >= 0 && !sendHolders(block, ours, theirs)) {
-      sendHolders(block, theirs, ours);
-    }
+    return decide(0)
+        || (block >= 0 && (sendHolders(block, ours, theirs) || sendHolders(block, theirs, ours)));
   }
 
   /** By how much the score has risen. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.People;
 import coref.inference.batch.Resolver;
+import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
@@ -45,7 +47,11 @@ final class Audit {
           checkAssignments(entity, resolver);
           Lookup home = resolver.at(entity);
           byte[] row = home.rows().get(home.tables().entities(), entity);
-          for (long key : StoredEntity.fromRow(entity, row, resolver.model(), 0).keys()) {
+          StoredEntity stored = new StoredEntity(entity, row, resolver.model(), 0);
+          assertThat(stored.summary().score())
+              .isEqualTo(Whole.of(stored.parts(), resolver.model()).summary().score())
+              .isEqualTo(scores.get(scores.size() - 1));
+          for (long key : Part.keysOf(stored.parts())) {
             holders.computeIfAbsent(Sharding.key(key), absent -> new HashSet<>()).add(entity);
           }
         });

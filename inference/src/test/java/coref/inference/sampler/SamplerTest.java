@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.People;
 import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Whole;
 import coref.model.Mention;
 import coref.model.Model;
 import java.util.ArrayList;
@@ -57,8 +58,9 @@ final class SamplerTest {
     People people = new People(seed);
     List<Mention> mentions =
         IntStream.range(0, 120).mapToObj(i -> people.mention("m" + i, i % 6, 0)).toList();
-    List<Part> all = singletons(mentions).entities().stream().flatMap(List::stream).toList();
-    OwnedEntities entities = new OwnedEntities(MODEL, List.of(all));
+    List<Part> all =
+        singletons(mentions).entities().stream().flatMap(whole -> whole.parts().stream()).toList();
+    OwnedEntities entities = new OwnedEntities(MODEL, List.of(Whole.of(all, MODEL)));
     long before = entities.score();
     Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
     sampler.observe(
@@ -134,8 +136,9 @@ final class SamplerTest {
   }
 
   private static OwnedEntities singletons(List<Mention> mentions) {
-    List<List<Part>> entities = new ArrayList<>();
-    mentions.forEach(m -> entities.add(List.of(Part.arrival(entities.size(), MODEL.summarize(m)))));
+    List<Whole> entities = new ArrayList<>();
+    mentions.forEach(
+        m -> entities.add(Whole.of(Part.arrival(entities.size(), MODEL.summarize(m)))));
     return new OwnedEntities(MODEL, entities);
   }
 
