@@ -28,7 +28,6 @@ final class Analysts implements AutoCloseable {
   private static final long GIVE_UP_MILLIS = 10_000;
   private static final int CONNECTIONS = 256;
 
-  @SuppressWarnings("ArrayRecordComponent")
   private record Reply(int status, String epoch, byte[] body) {}
 
   private final Service service;

@@ -41,7 +41,6 @@ final class Audit {
    * @param epoch the one in its header
    * @param floor the newest that any answer had named when the question was sent
    */
-  @SuppressWarnings("ArrayRecordComponent")
   record Answer(int status, long epoch, long floor, byte[] body) {}
 
   private final Verdict verdict;

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.store.Manifest;
+import coref.store.answers.SnapshotReader;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -31,6 +32,7 @@ public final class Gateway implements AutoCloseable {
 
   public Gateway(Deployment deployment, Limits limits) throws IOException {
     this.limits = limits;
+    SnapshotReader.warmUp();
     uploads = new Uploads(limits);
     connections = new Connections(limits.connections(), limits.patience());
     epochs = new Epochs(deployment.storage().pointer());

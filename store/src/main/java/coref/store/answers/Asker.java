@@ -16,6 +16,7 @@ record Asker(long epoch, Sharding sharding, Shards shards) {
   }
 
   /** One request to each shard concerned, all at once. The answers are in the questions' order. */
+  @SuppressWarnings("EnumOrdinal") // Requests are never stored.
   <A> CompletableFuture<List<A>> askAll(List<? extends Question<A>> questions) {
     Int2ObjectMap<ByteWriter> requests = new Int2ObjectLinkedOpenHashMap<>();
     for (Question<A> question : questions) {

@@ -3,16 +3,17 @@ package coref.store.answers;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
+import coref.inference.stage.Rows;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.store.answers.SnapshotReader.Conflict;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Up to {@code limit} of one shard's conflicts, from a key on. */
-record ConflictsFrom(long key, int limit) implements Question<ConflictsFrom.Answer> {
+/** Up to {@code limit} of one shard's conflicts, from a key on, or until they have enough bytes. */
+record ConflictsFrom(long key, int limit, int bytes) implements Question<ConflictsFrom.Answer> {
   /** {@code next} is the key of the shard's next conflict, or {@link Ids#NONE}. */
-  record Answer(List<Conflict> conflicts, long next) {}
+  record Answer(List<Conflict> conflicts, int bytes, long next) {}
 
   @Override
   public Kind kind() {
@@ -21,43 +22,42 @@ record ConflictsFrom(long key, int limit) implements Question<ConflictsFrom.Answ
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).varint(limit);
+    out.fixed64(key).varint(limit).varint(bytes);
   }
 
   static ConflictsFrom readFrom(ByteReader in) {
-    return new ConflictsFrom(in.fixed64(), in.count());
+    return new ConflictsFrom(in.fixed64(), in.count(), in.count());
   }
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    List<byte[]> rejected = new ArrayList<>();
+    int start = out.size();
+    int[] listed = {0};
     long[] next = {Ids.NONE};
-    shard
-        .rows()
-        .scan(
-            Tables.CONFLICTS,
-            key,
-            Long.MAX_VALUE,
-            (found, row) -> {
-              if (rejected.size() == limit) {
-                next[0] = found;
-                return false;
-              }
-              return rejected.add(row);
-            });
-    out.varint(rejected.size());
-    for (byte[] row : rejected) {
-      out.bytes(shard.rows().get(Tables.MENTIONS, shard.handleOf(Lookup.idOf(row)))).bytes(row);
-    }
-    out.fixed64(next[0]);
+    Rows rows = shard.rows();
+    rows.scan(
+        Tables.CONFLICTS,
+        key,
+        Long.MAX_VALUE,
+        (found, rejected) -> {
+          if (listed[0]++ == limit || out.size() - start >= bytes) {
+            next[0] = found;
+            return false;
+          }
+          long handle = shard.handleOf(Lookup.idOf(rejected));
+          out.varint(1).bytes(rows.get(Tables.MENTIONS, handle)).bytes(rejected);
+          return true;
+        });
+    int used = out.size() - start;
+    out.varint(0).varint(used).fixed64(next[0]);
   }
 
   @Override
   public Answer readAnswer(ByteReader in) {
     List<Conflict> conflicts = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
+    while (in.count() == 1) {
       conflicts.add(new Conflict(Lookup.mentionOf(in.bytes()), Lookup.mentionOf(in.bytes())));
     }
-    return new Answer(conflicts, in.fixed64());
+    return new Answer(conflicts, in.count(), in.fixed64());
   }
 }

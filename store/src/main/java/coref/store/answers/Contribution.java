@@ -10,7 +10,6 @@ import java.util.List;
  *
  * @param amount 1 or -1
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Contribution(
     int amount, Mention.Type type, String spelling, long[] terms, List<Trait> traits) {
 
@@ -39,7 +38,7 @@ record Contribution(
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().signed(amount).varint(type.ordinal()).string(spelling);
+    ByteWriter out = new ByteWriter().signed(amount).varint(TypeBit.of(type)).string(spelling);
     out.varint(terms.length);
     for (long term : terms) {
       out.varint(term);
@@ -51,7 +50,7 @@ record Contribution(
   static Contribution fromBytes(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     int amount = (int) in.signed();
-    Mention.Type type = Mention.Type.values()[in.count()];
+    Mention.Type type = TypeBit.in(in.count());
     String spelling = in.string();
     long[] terms = new long[in.count()];
     for (int i = 0; i < terms.length; i++) {

@@ -5,7 +5,6 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /** A stretch of the entities that have a name and may have all of the terms. */
-@SuppressWarnings("ArrayRecordComponent")
 record EntitiesNamed(long key, long from, long[] terms, int most)
     implements Question<Namesakes.Stretch> {
   @Override

@@ -16,13 +16,13 @@ public record Entity(
     String id, Mention.Type type, String name, long size, Map<String, String> attrs) {
 
   void writeTo(ByteWriter out) {
-    out.string(id).varint(type.ordinal()).string(name).varint(size).varint(attrs.size());
+    out.string(id).varint(TypeBit.of(type)).string(name).varint(size).varint(attrs.size());
     attrs.forEach((key, value) -> out.string(key).string(value));
   }
 
   static Entity readFrom(ByteReader in) {
     String id = in.string();
-    Mention.Type type = Mention.Type.values()[in.count()];
+    Mention.Type type = TypeBit.in(in.count());
     Entity entity = new Entity(id, type, in.string(), in.varint(), new LinkedHashMap<>());
     for (int left = in.count(); left > 0; left--) {
       entity.attrs.put(in.string(), in.string());

@@ -59,12 +59,12 @@ final class Lexicon {
   /** A name in a row. {@code rest} is its words but the omitted one, in order. */
   record Entry(Mention.Type type, long uses, String rest) {
     void writeTo(ByteWriter out) {
-      out.signed(uses << 1 | type.ordinal()).string(rest);
+      out.signed(uses << 1 | TypeBit.of(type)).string(rest);
     }
 
     static Entry readFrom(ByteReader in) {
       long uses = in.signed();
-      return new Entry(Mention.Type.values()[(int) (uses & 1)], uses >> 1, in.string());
+      return new Entry(TypeBit.in(uses), uses >> 1, in.string());
     }
 
     Name name(Place place) {

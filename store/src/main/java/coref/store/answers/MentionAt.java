@@ -6,8 +6,11 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
 
-/** The mention with a handle that an entity lists. */
-record MentionAt(long key) implements Question<Mention> {
+/** The mention with a handle that an entity lists, unless it has more bytes than are allowed. */
+record MentionAt(long key, int allowed) implements Question<MentionAt.Answer> {
+  /** {@code mention} is null if it was too long. */
+  record Answer(long handle, int bytes, Mention mention) {}
+
   @Override
   public Kind kind() {
     return Kind.MENTION_AT;
@@ -15,21 +18,22 @@ record MentionAt(long key) implements Question<Mention> {
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key);
+    out.fixed64(key).varint(allowed);
   }
 
   static MentionAt readFrom(ByteReader in) {
-    return new MentionAt(in.fixed64());
+    return new MentionAt(in.fixed64(), in.count());
   }
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
     byte[] row = shard.rows().get(Tables.MENTIONS, key);
-    out.raw(row, 0, row.length);
+    out.varint(row.length).raw(row, 0, row.length <= allowed ? row.length : 0);
   }
 
   @Override
-  public Mention readAnswer(ByteReader in) {
-    return Mention.readFrom(in);
+  public Answer readAnswer(ByteReader in) {
+    int bytes = in.count();
+    return new Answer(key, bytes, bytes <= allowed ? Mention.readFrom(in) : null);
   }
 }

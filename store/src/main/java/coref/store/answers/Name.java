@@ -72,7 +72,7 @@ record Name(List<String> words) {
 
   /** The key of the entities of a type that have the name. Both types lie on one shard. */
   long key(Mention.Type type) {
-    return (Sharding.key(Hashes.of(text())) & ~1L) | type.ordinal();
+    return (Sharding.key(Hashes.of(text())) & ~1L) | TypeBit.of(type);
   }
 
   /** The words that carry the name: no initials or minor words, unless it has nothing else. */

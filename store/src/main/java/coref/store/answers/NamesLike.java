@@ -36,7 +36,7 @@ record NamesLike(Lexicon.Place place, Name name, Set<Mention.Type> types, int mo
   public void writeTo(ByteWriter out) {
     place.writeTo(out);
     out.string(name.text()).varint(types.size());
-    types.forEach(type -> out.varint(type.ordinal()));
+    types.forEach(type -> out.varint(TypeBit.of(type)));
     out.varint(most);
   }
 
@@ -45,7 +45,7 @@ record NamesLike(Lexicon.Place place, Name name, Set<Mention.Type> types, int mo
     Name name = new Name(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {
-      types.add(Mention.Type.values()[in.count()]);
+      types.add(TypeBit.in(in.count()));
     }
     return new NamesLike(place, name, types, in.count());
   }

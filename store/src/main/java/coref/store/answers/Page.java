@@ -7,4 +7,7 @@ import java.util.List;
  *
  * @param next where it goes on, or null at its end
  */
-public record Page<T>(List<T> items, Cursor next) {}
+public record Page<T>(List<T> items, Cursor next) {
+  /** A page ends with the item that reaches this, so that long mentions cannot fill a heap. */
+  static final int BYTES = 4 << 20;
+}

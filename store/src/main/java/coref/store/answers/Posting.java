@@ -9,7 +9,6 @@ import coref.model.ByteWriter;
  * @param from its tier before, or 0 if it did not have the spelling
  * @param to its tier now, or 0 if it no longer has it
  */
-@SuppressWarnings("ArrayRecordComponent")
 record Posting(long entity, int from, int to, byte[] digest) {
   /** 1 if the spelling is gained, -1 if it is lost, and else 0. */
   int uses() {

@@ -39,11 +39,11 @@ final class Profile {
   /** A name as it was written. A revision may change the type of an entity's only mention. */
   record Spelling(Mention.Type type, String text) {
     private long item() {
-      return SPELLINGS + ((Hashes.of(text) & SPELLING_HASH) << 1 | type.ordinal());
+      return SPELLINGS + ((Hashes.of(text) & SPELLING_HASH) << 1 | TypeBit.of(type));
     }
 
     private static Spelling of(long item, byte[] payload) {
-      return new Spelling(Mention.Type.values()[(int) (item & 1)], new String(payload, UTF_8));
+      return new Spelling(TypeBit.in(item), new String(payload, UTF_8));
     }
   }
 

@@ -6,7 +6,6 @@ import coref.model.ByteWriter;
 import java.util.Optional;
 
 /** An entity, if it has all of the terms. */
-@SuppressWarnings("ArrayRecordComponent")
 record ProfileOf(long key, long[] terms) implements Question<Optional<Entity>> {
   @Override
   public Kind kind() {

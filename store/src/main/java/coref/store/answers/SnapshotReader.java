@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Reads one snapshot across its shards. It never blocks and holds no state, so make one for each
@@ -36,7 +34,6 @@ public final class SnapshotReader {
   public record Conflict(Mention kept, Mention rejected) {}
 
   /** Whole lines of UTF-8, perhaps none, and what remains of the slice, or null. */
-  @SuppressWarnings("ArrayRecordComponent")
   public record Chunk(byte[] lines, Slice rest) {}
 
   private final Asker asker;
@@ -45,6 +42,11 @@ public final class SnapshotReader {
   public SnapshotReader(Manifest manifest, Shards shards) {
     this.asker = new Asker(manifest.epoch(), manifest.sharding(), shards);
     this.resolution = manifest.resolution();
+  }
+
+  /** Loads the tables that a search in another script needs, so that the first does not wait. */
+  public static void warmUp() {
+    var unused = Words.of("Жуков 王伟");
   }
 
   public CompletableFuture<Optional<Resolved>> mention(String id) {
@@ -59,42 +61,7 @@ public final class SnapshotReader {
   public CompletableFuture<Optional<Listing>> entity(String id, int limit, Cursor cursor) {
     checkLimit(limit, MAX_LIMIT);
     check(cursor, cursor == null || cursor.position() < resolution.mentions());
-    return entity(Ids.parse(id), limit, cursor);
-  }
-
-  private CompletableFuture<Optional<Listing>> entity(long id, int limit, Cursor cursor) {
-    if (id == Ids.NONE) {
-      return completedFuture(Optional.empty());
-    }
-    long from = cursor == null ? 0 : cursor.position();
-    return asker
-        .ask(new MembersOf(id, from, limit))
-        .thenCompose(
-            found -> {
-              if (found.entity() == null) {
-                return entity(found.successor(), limit, cursor);
-              }
-              long size = found.entity().size();
-              check(cursor, cursor == null || (cursor.listing() == id && from < size));
-              Cursor next =
-                  from + limit < size ? new Cursor(asker.epoch(), id, from + limit) : null;
-              return mentionsOf(found)
-                  .thenApply(
-                      mentions ->
-                          Optional.of(new Listing(found.entity(), new Page<>(mentions, next))));
-            });
-  }
-
-  private CompletableFuture<List<Mention>> mentionsOf(MembersOf.Answer members) {
-    return asker
-        .askAll(members.pages())
-        .thenCompose(
-            pages ->
-                asker.askAll(
-                    Stream.concat(Stream.of(members.handles()), pages.stream())
-                        .flatMapToLong(LongStream::of)
-                        .mapToObj(MentionAt::new)
-                        .toList()));
+    return new EntityPage(asker, limit, cursor).read(Ids.parse(id));
   }
 
   /** The best entities first. */
@@ -106,28 +73,31 @@ public final class SnapshotReader {
   public CompletableFuture<Page<Conflict>> conflicts(int limit, Cursor cursor) {
     checkLimit(limit, MAX_LIMIT);
     check(cursor, cursor == null || cursor.listing() == Ids.NONE);
-    return conflicts(cursor == null ? 0 : cursor.position(), limit, new ArrayList<>());
+    long from = cursor == null ? 0 : cursor.position();
+    return conflicts(new ConflictsFrom(from, limit, Page.BYTES), new ArrayList<>());
   }
 
-  private CompletableFuture<Page<Conflict>> conflicts(long from, int limit, List<Conflict> found) {
+  /** Goes from shard to shard until the page has no room left. */
+  private CompletableFuture<Page<Conflict>> conflicts(ConflictsFrom wanted, List<Conflict> found) {
     if (found.size() == resolution.conflicts()) {
       return completedFuture(new Page<>(found, null));
     }
-    if (found.size() == limit) {
-      return completedFuture(new Page<>(found, new Cursor(asker.epoch(), Ids.NONE, from)));
+    if (wanted.limit() == 0 || wanted.bytes() <= 0) {
+      return completedFuture(new Page<>(found, new Cursor(asker.epoch(), Ids.NONE, wanted.key())));
     }
+    long end = shardEnd(wanted.key());
     return asker
-        .ask(new ConflictsFrom(from, limit - found.size()))
+        .ask(wanted)
         .thenCompose(
             answer -> {
               found.addAll(answer.conflicts());
-              if (answer.next() != Ids.NONE) {
-                return conflicts(answer.next(), limit, found);
+              if (answer.next() == Ids.NONE && end == Long.MAX_VALUE) {
+                return completedFuture(new Page<>(found, null));
               }
-              long end = shardEnd(from);
-              return end == Long.MAX_VALUE
-                  ? completedFuture(new Page<>(found, null))
-                  : conflicts(end + 1, limit, found);
+              long next = answer.next() == Ids.NONE ? end + 1 : answer.next();
+              int room = wanted.limit() - answer.conflicts().size();
+              return conflicts(
+                  new ConflictsFrom(next, room, wanted.bytes() - answer.bytes()), found);
             });
   }
 

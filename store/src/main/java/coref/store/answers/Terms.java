@@ -16,6 +16,9 @@ final class Terms {
   /** The digest that rules nothing out. */
   static final byte[] NO_DIGEST = {};
 
+  /** A longer value has to match as it is written: transliteration is slow on long texts. */
+  private static final int LONGEST_FOLDED = 500;
+
   private Terms() {}
 
   static long[] of(Map<String, String> attrs) {
@@ -33,7 +36,7 @@ final class Terms {
 
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   static long of(String key, String value) {
-    String letters = Words.joined(value);
+    String letters = value.length() > LONGEST_FOLDED ? "" : Words.joined(value);
     long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
     return Math.max(1, hash & (LIMIT - 1));
   }

@@ -32,7 +32,6 @@ final class ScriptedCorpus implements AutoCloseable {
   private static final Tables TABLES = Tables.of(0);
   private static final int PAGE = 37;
 
-  @SuppressWarnings("ArrayRecordComponent")
   private record Write(Table table, long key, byte[] row) {}
 
   final Map<String, Mention> mentions = new TreeMap<>();

@@ -12,6 +12,7 @@ import coref.store.answers.SnapshotReader.Hit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,37 @@ class SearchTest {
       }
     }
     return typos;
+  }
+
+  @Test
+  void findsAnyTextByItselfAndForgetsItWhenItIsRevised() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    int[] alphabet =
+        "ab n v . ,'-·;0İßǅ㍿ﷺ王伟ЖьЪאبकि한かー😀\u00a0\u0301\u200b\t\n\0".codePoints().toArray();
+    for (int i = 0; i < 500; i++) {
+      StringBuilder text = new StringBuilder(i % 50 == 0 ? " ".repeat(299) : "");
+      random
+          .ints(random.nextInt(i % 20 == 0 ? 600 : 8), 0, alphabet.length)
+          .forEach(at -> text.appendCodePoint(alphabet[at]));
+      add(
+          i,
+          text.appendCodePoint(alphabet[2 * random.nextInt(2) + 1]).toString(),
+          Map.of("n", "" + i, "text", text.toString().replace(';', '.')));
+      add(i, "Ж" + text.reverse(), Map.of());
+    }
+    SnapshotReader reader = corpus.publish();
+    for (Mention mention : List.copyOf(corpus.mentions.values())) {
+      long entity = corpus.entityOf.get(mention.id());
+      if (!mention.attrs().isEmpty()) {
+        assertThat(ids(reader, mention.name(), PERSON, mention.attrs())).containsExactly(entity);
+      }
+      corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
+    }
+    corpus.publish();
+    assertThat(corpus.rowLengths(Namesakes.TABLE)).hasSize(1);
+    assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
   }
 
   @Test

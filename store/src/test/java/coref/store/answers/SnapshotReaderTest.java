@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -227,6 +228,32 @@ class SnapshotReaderTest {
       listed.addAll(page.items());
     }
     assertThat(listed).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void longMentionsMakePagesShorterAndNoneIsLost() {
+    for (int i = 0; i < 30; i++) {
+      String context = "x".repeat(i % 2 == 0 ? 900_000 : 9);
+      corpus.put(
+          new Mention("m" + i, null, Mention.Type.PERSON, "Ann Lee", Map.of(), context), entity(1));
+      corpus.reject(person("m" + i, "Loser"));
+    }
+    SnapshotReader reader = corpus.publish();
+    List<Function<Cursor, Page<?>>> listings =
+        List.of(
+            cursor ->
+                reader.entity(Ids.format(entity(1)), 100, cursor).join().orElseThrow().mentions(),
+            cursor -> reader.conflicts(100, cursor).join());
+    for (Function<Cursor, Page<?>> listing : listings) {
+      Page<?> page = listing.apply(null);
+      assertThat(page.items().size()).isBetween(5, 20);
+      List<Object> listed = new ArrayList<>(page.items());
+      while (page.next() != null) {
+        page = listing.apply(page.next());
+        listed.addAll(page.items());
+      }
+      assertThat(List.of(listed.size(), Set.copyOf(listed).size())).containsOnly(30);
+    }
   }
 
   @Test
