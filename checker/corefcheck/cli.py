@@ -1,6 +1,7 @@
 """Checks from the outside that coref keeps its promises. Exits with 1 if one is broken."""
 
 import argparse
+import gc
 import json
 import math
 import os
@@ -131,6 +132,7 @@ def _analyse(arguments):
 
 
 def _judge(record, outside_faults=()):
+    gc.disable()  # The analysis makes millions of tuples and no cycles.
     result = report.analyse(record, outside_faults)
     print(report.text(result))
     return 1 if report.broken(result) else 0

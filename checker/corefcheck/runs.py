@@ -31,7 +31,7 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, second
                 if lack := catalogue.lacking(name, cluster):
                     scene.say(f"{name} is SKIPPED: it needs {lack}")
                     continue
-                scene.kind, scene.rng = name, random.Random(f"{seed} {number}")
+                scene.begin(name, random.Random(f"{seed} {number}"))
                 catalogue.KINDS[name].inject(scene)
                 scene.recover()
         except Stuck as stuck:

@@ -1,17 +1,27 @@
 """What each fault cost the clients of the other nodes, against the figures that we aim for."""
 
 import itertools
+import math
 import statistics
 
 QUERIES = {"latest", "snapshot", "mention", "entity", "search", "conflicts", "backlog"}
 AFTERMATH = 5
-"""Seconds after its healing that still count towards a fault."""
+"""Seconds after its healing in which queries still count towards a fault, unless the next is under way."""
 
 
 def measure(history, fault):
     """Seconds, except for the counts of queries."""
-    start, end = fault["start"], fault["end"] + AFTERMATH
-    during = [exchange for exchange in history.exchanges if exchange["end"] >= start and exchange["start"] <= end]
+    start, end = fault["start"], fault["end"]
+    following = min(
+        (other.get("prepared_from", other["start"]) for other in history.of("fault") if other["start"] >= end),
+        default=math.inf,
+    )
+    during = [
+        exchange
+        for exchange in history.exchanges
+        if exchange["end"] >= start
+        and (exchange["start"] <= end or (exchange["start"] <= end + AFTERMATH and exchange["end"] < following))
+    ]
     elsewhere = [exchange for exchange in during if exchange["node"] not in fault["nodes"]]
     queries = [exchange for exchange in elsewhere if exchange["op"] in QUERIES]
     failed = [query for query in queries if query["status"] not in (200, 404, 410)]

@@ -58,7 +58,7 @@ def text(result):
         "",
     ]
     if result["faults"]:
-        lines.append(f"{'at':>6} {'fault':<38}{'failed':>12}{'p99':>7}{'ingest':>8}{'epoch':>7}{'split':>7}  missed")
+        lines.append(f"{'at':>6} {'fault':<44}{'failed':>12}{'p99':>7}{'ingest':>8}{'epoch':>7}{'split':>7}  missed")
         lines += [_fault_line(fault) for fault in result["faults"]]
         lines += [
             "",
@@ -93,7 +93,8 @@ def _judged(history, fault):
 
 def _fault_line(fault):
     f = fault["figures"]
+    name = " ".join([fault["kind"], *(f"[{role[0].upper()}]" for role in fault.get("roles", []))])
     return (
-        f"{fault['start']:6.0f} {fault['kind']:<38}{f['failed_queries']:>6}/{f['queries']:<5}{f['p99']:7.2f}"
+        f"{fault['start']:6.0f} {name:<44}{f['failed_queries']:>6}/{f['queries']:<5}{f['p99']:7.2f}"
         f"{f['ingest_pause']:8.1f}{f['epoch_delay']:7.1f}{f['minority_wait']:7.1f}  {' '.join(fault['missed'])}"
     )

@@ -78,11 +78,11 @@ def outage(scene, harm, role, moment=None):
     brief = length == "brief"
     # A long one ends at about the time when the node is given up for lost, or after.
     seconds = {"brief": scene.rng.uniform(0.5, 6), "usual": 0, "long": scene.rng.uniform(30, 45)}[length]
-    notes = {"moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
+    notes = {"roles": leading, "moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
     if harm in CUTS:
         notes.update(minority=[node], under_three=[node])
     if harm in (kill_node, pause_node, *CUTS):
-        notes.update(one_node_lost=not brief, roles=leading)
+        notes.update(one_node_lost=not brief)
     with harm(scene, node, role), scene.fault([node], **notes):
         time.sleep(seconds)
         if not brief:

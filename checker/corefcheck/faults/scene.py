@@ -19,6 +19,10 @@ class Scene:
         self.rng = None
         self.patience = patience
         self.kind = "start"
+        self._prepared_from = 0
+
+    def begin(self, kind, rng):
+        self.kind, self.rng, self._prepared_from = kind, rng, self.record.now()
 
     def say(self, text):
         print(f"{self.record.now():7.1f} s  {time.strftime('%H:%M:%S')}  {text}", file=sys.stderr, flush=True)
@@ -36,9 +40,9 @@ class Scene:
             yield
         finally:
             urls = [node.url for node in nodes]
-            self.record.add(
-                "fault", kind=self.kind, start=start, end=self.record.now(), nodes=urls, **{**notes, **lists}
-            )
+            times = {"prepared_from": self._prepared_from, "start": start, "end": self.record.now()}
+            self.record.add("fault", kind=self.kind, nodes=urls, **times, **{**notes, **lists})
+            self._prepared_from = times["end"]
 
     def expect(self, what, condition, promise="progress"):
         value = wait_for(condition, self.patience, every=0.2)
