@@ -118,18 +118,32 @@ record Intruder(InetSocketAddress address) {
   private void callSpark() throws IOException {
     int rpcRequest = 3;
     try (Socket socket =
-        send(
-            out -> {
-              out.writeLong(22);
-              out.writeByte(rpcRequest);
-              out.writeLong(1);
-              out.writeInt(1);
-              out.writeByte(0);
-            })) {
+        send(out -> sparkFrame(out, rpcRequest, new byte[Long.BYTES + Integer.BYTES]))) {
       DataInputStream in = new DataInputStream(socket.getInputStream());
-      assertThat(text(in.readNBytes((int) in.readLong() - Long.BYTES)))
-          .contains("Expected SaslMessage");
+      assertThat(text(in.readNBytes((int) in.readLong() - Long.BYTES))).contains("doAuthChallenge");
     }
+    int chunkRequest = 0;
+    assertThat(
+            untilHungUp(out -> sparkFrame(out, chunkRequest, new byte[Long.BYTES + Integer.BYTES])))
+        .isEmpty();
+    int streamRequest = 6;
+    assertThat(
+            untilHungUp(
+                out -> sparkFrame(out, streamRequest, new byte[] {0, 0, 0, 3, '1', '_', '0'})))
+        .isEmpty();
+    Request endlessFrame =
+        out -> {
+          out.writeLong(1 << 30);
+          out.write(new byte[16 << 10]);
+        };
+    assertThat(untilHungUp(endlessFrame)).isEmpty();
+  }
+
+  private static void sparkFrame(DataOutputStream out, int type, byte[] message)
+      throws IOException {
+    out.writeLong(Long.BYTES + 1 + message.length);
+    out.writeByte(type);
+    out.write(message);
   }
 
   private void askForStatus() throws IOException {

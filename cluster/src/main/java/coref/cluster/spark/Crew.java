@@ -68,6 +68,7 @@ final class Crew {
     String node = host.replace('~', '_');
     LOG.info("Executor {} joined from {}", executor, node);
     executorOf.put(node, executor);
+    stragglers.started(node);
     changedAt = System.nanoTime();
   }
 

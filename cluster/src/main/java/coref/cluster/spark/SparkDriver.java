@@ -22,6 +22,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     SparkSettings.applyToDriver(node);
     crew = new Crew(placement, stragglers);
     spark = new SparkContext(new SparkConf());
+    Doorkeeper.guard(spark.env().rpcEnv());
+    Doorkeeper.guard(spark.env().blockManager().blockTransferService());
+    // It keeps the history for a web page that is turned off.
+    spark.removeSparkListener(spark.statusStore().listener().get());
     spark.addSparkListener(new CrewListener(crew));
     runner = new StageRunner(spark, crew, stragglers);
   }

@@ -3,6 +3,7 @@ package coref.cluster.spark;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -13,47 +14,70 @@ import org.slf4j.LoggerFactory;
  * Finds the nodes that hold up stage after stage, and rests them for a while. Speculation rescues
  * one stage, at a price of a second or more, and an epoch has twenty.
  *
- * <p>A heavy shard is slow anywhere, so a node is late only if all of its tasks were.
+ * <p>A heavy shard is slow anywhere, so a node is judged without its slowest task. So is every JVM
+ * that has just started, and only work cures that.
  */
 final class Stragglers {
   private static final Logger LOG = LoggerFactory.getLogger(Stragglers.class);
 
-  private static final int LATE_FACTOR = 3;
+  private static final double LATE_FACTOR = 2.5;
 
   /** Below this, lateness is noise and costs little. */
-  private static final Duration LATE_MARGIN = Duration.ofMillis(100);
+  private static final long NOISE_NANOS = Duration.ofMillis(30).toNanos();
+
+  /** About one epoch. */
+  private static final int WARM_UP_STAGES = 40;
 
   private static final int STRIKES = 3;
   private static final Duration REST = Duration.ofSeconds(60);
 
   private final LongSupplier nanoTime;
   private final Map<String, Integer> strikes = new HashMap<>();
+  private final Map<String, Integer> coldFor = new HashMap<>();
   private final Map<String, Long> restingSince = new HashMap<>();
 
   Stragglers(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
   }
 
+  /** Takes note of a node's new executor. */
+  synchronized void started(String node) {
+    coldFor.put(node, WARM_UP_STAGES);
+  }
+
   /** Takes note of a stage: for each shard, the nodes that it was given to and how it went. */
   synchronized void observe(List<List<String>> assignment, List<Outcome> outcomes) {
     long[] sorted = outcomes.stream().mapToLong(Outcome::nanos).sorted().toArray();
-    long limit = LATE_FACTOR * sorted[sorted.length / 2];
-    Map<String, Long> quickest = new HashMap<>();
+    double limit = LATE_FACTOR * sorted[sorted.length / 2];
+    Map<String, LongSummaryStatistics> tasksOf = new HashMap<>();
     for (int shard = 0; shard < assignment.size(); shard++) {
       String runner = assignment.get(shard).get(0);
       Outcome outcome = outcomes.get(shard);
-      boolean overtaken = !outcome.node().equals(runner);
-      quickest.merge(runner, overtaken ? Long.MAX_VALUE : outcome.nanos(), Math::min);
+      // Another node gets a task only after it has waited, or run, for a long time.
+      long nanos =
+          outcome.node().equals(runner) ? outcome.nanos() : 2 * (long) (limit + NOISE_NANOS);
+      tasksOf.computeIfAbsent(runner, node -> new LongSummaryStatistics()).accept(nanos);
     }
-    quickest.forEach(
-        (node, nanos) -> {
-          if (nanos > limit + LATE_MARGIN.toNanos()) {
+    tasksOf
+        .keySet()
+        .removeIf(
+            node ->
+                coldFor.computeIfPresent(node, (n, left) -> left > 0 ? left - 1 : null) != null);
+    tasksOf.forEach(
+        (node, tasks) -> {
+          if (meanWithoutSlowest(tasks) > limit + NOISE_NANOS) {
             strike(node);
-          } else if (limit > LATE_MARGIN.toNanos()) {
+          } else if (limit > NOISE_NANOS) {
             // Only a stage with real work in it shows that a node is well.
-            strikes.remove(node);
+            strikes.computeIfPresent(node, (n, count) -> count > 1 ? count - 1 : null);
           }
         });
+  }
+
+  private static double meanWithoutSlowest(LongSummaryStatistics tasks) {
+    return tasks.getCount() == 1
+        ? tasks.getSum()
+        : (tasks.getSum() - tasks.getMax()) / (tasks.getCount() - 1.0);
   }
 
   private void strike(String node) {

@@ -18,7 +18,7 @@ class StragglersTest {
   @Test
   void aNodeThatIsLateStageAfterStageIsRestedAndThenTriedAgain() {
     stage(500, 500, 500, 500, 5000, 5000);
-    stage(5, 5, 5, 5, 50, 50);
+    stage(5, 5, 5, 5, 5, 5);
     stage(500, 500, 500, 500, 5000, 5000);
     assertThat(stragglers.slow()).isEmpty();
     stage(500, 500, 500, 500, 5000, 5000);
@@ -43,6 +43,15 @@ class StragglersTest {
       stage(500, 500, 500, 500, 500, 500);
     }
     assertThat(stragglers.slow()).isEmpty();
+  }
+
+  @Test
+  void aNewExecutorIsGivenTimeToWarmUpAndNoMore() {
+    stragglers.started("c");
+    for (int stage = 0; stage < 50; stage++) {
+      assertThat(stragglers.slow()).hasSize(stage < 43 ? 0 : 1);
+      stage(500, 500, 500, 500, 5000, 5000);
+    }
   }
 
   private void stage(long... millis) {
