@@ -1,8 +1,6 @@
 package coref.inference.stage;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +73,7 @@ public final class LocalWorkers implements Workers, AutoCloseable {
   private static final class MemoryShard implements Shard {
     private final int index;
     private final Sharding sharding;
-    private final List<Long2ObjectOpenHashMap<byte[]>> tables =
+    private final List<PackedRows> tables =
         new ArrayList<>(Collections.nCopies(Table.MAX_TABLES, null));
     private final Set<Table> scratch = new HashSet<>();
     private final List<Packet> received = new ArrayList<>();
@@ -107,15 +105,14 @@ public final class LocalWorkers implements Workers, AutoCloseable {
 
     @Override
     public byte[] get(Table table, long key) {
-      Long2ObjectOpenHashMap<byte[]> rows = tables.get(table.id());
+      PackedRows rows = tables.get(table.id());
       return rows == null ? null : rows.get(key);
     }
 
     @Override
     public void scan(Table table, long first, long last, Visitor visitor) {
-      Long2ObjectOpenHashMap<byte[]> rows = tables.get(table.id());
-      long[] keys = rows == null ? new long[0] : rows.keySet().toLongArray();
-      Arrays.sort(keys);
+      PackedRows rows = tables.get(table.id());
+      long[] keys = rows == null ? new long[0] : rows.sortedKeys();
       for (long key : keys) {
         if (key >= first && (key > last || !visitor.visit(key, rows.get(key)))) {
           return;
@@ -130,7 +127,7 @@ public final class LocalWorkers implements Workers, AutoCloseable {
             "key " + key + " of " + table.name() + " does not belong on shard " + index);
       }
       if (tables.get(table.id()) == null) {
-        tables.set(table.id(), new Long2ObjectOpenHashMap<>());
+        tables.set(table.id(), new PackedRows());
         if (table.kind() == Table.Kind.SCRATCH) {
           scratch.add(table);
         }
@@ -141,7 +138,7 @@ public final class LocalWorkers implements Workers, AutoCloseable {
     @Override
     public void delete(Table table, long key) {
       if (tables.get(table.id()) != null) {
-        tables.get(table.id()).remove(key);
+        tables.get(table.id()).delete(key);
       }
     }
 

@@ -1,0 +1,92 @@
+package coref.inference.stage;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One table of one shard in memory. Rows lie back to back in a few chunks, because tens of millions
+ * of small arrays cost the garbage collector as much time as the search takes.
+ */
+final class PackedRows {
+  private static final int OFFSET_BITS = 18;
+  private static final int LARGEST_CHUNK = 1 << OFFSET_BITS;
+
+  /** A place is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk. */
+  private final Long2LongOpenHashMap places = new Long2LongOpenHashMap();
+
+  private List<byte[]> chunks = new ArrayList<>();
+  private int open = -1;
+  private int used;
+  private long written;
+  private long dead;
+
+  PackedRows() {
+    places.defaultReturnValue(-1);
+  }
+
+  byte[] get(long key) {
+    long place = places.get(key);
+    return place < 0 ? null : read(chunks, place);
+  }
+
+  void put(long key, byte[] row) {
+    release(places.put(key, append(row)));
+  }
+
+  void delete(long key) {
+    release(places.remove(key));
+  }
+
+  long[] sortedKeys() {
+    long[] keys = places.keySet().toLongArray();
+    LongArrays.radixSort(keys);
+    return keys;
+  }
+
+  private long append(byte[] row) {
+    written += row.length;
+    if (row.length >= LARGEST_CHUNK / 8) {
+      chunks.add(row);
+      return (long) (chunks.size() - 1) << 2 * OFFSET_BITS;
+    }
+    if (open < 0 || used + row.length >= chunks.get(open).length) {
+      chunks.add(new byte[(int) Math.min(LARGEST_CHUNK, row.length + 256 + written / 8)]);
+      open = chunks.size() - 1;
+      used = 0;
+    }
+    System.arraycopy(row, 0, chunks.get(open), used, row.length);
+    used += row.length;
+    return ((long) open << OFFSET_BITS | (used - row.length)) << OFFSET_BITS | (row.length + 1);
+  }
+
+  private static byte[] read(List<byte[]> chunks, long place) {
+    byte[] chunk = chunks.get((int) (place >> 2 * OFFSET_BITS));
+    int offset = (int) (place >> OFFSET_BITS) & (LARGEST_CHUNK - 1);
+    int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
+    return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
+  }
+
+  /** Counts the row's bytes as dead, and repacks when a third of all are. */
+  private void release(long place) {
+    if (place < 0) {
+      return;
+    }
+    int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
+    dead += length < 0 ? read(chunks, place).length : length;
+    if (3 * dead > written + places.size()) {
+      List<byte[]> old = chunks;
+      chunks = new ArrayList<>();
+      open = -1;
+      written = 0;
+      dead = 0;
+      for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(places)) {
+        entry.setValue(append(read(old, entry.getLongValue())));
+      }
+    }
+  }
+}
