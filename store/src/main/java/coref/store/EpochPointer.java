@@ -8,6 +8,11 @@ public interface EpochPointer {
   /** A snapshot at least as new as any that was published before this call began. */
   Manifest latest() throws IOException;
 
+  /** The same, if it is known without waiting for anything. */
+  default Optional<Manifest> latestIfKnown() {
+    return Optional.empty();
+  }
+
   /** A published snapshot, unless it is no longer retained. */
   Optional<Manifest> at(long epoch) throws IOException;
 

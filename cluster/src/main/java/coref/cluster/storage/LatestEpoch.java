@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -64,18 +65,28 @@ final class LatestEpoch implements AutoCloseable {
 
   Reading read() throws IOException {
     long now = System.nanoTime();
-    Reading reading = last;
-    if (reading != null && reading.holdsAt(now)) {
-      if (!reading.holdsAt(now + LEASE.toNanos() / 2)) {
-        var unusedRenewal = round();
-      }
-      return reading;
+    Optional<Reading> leased = leasedAt(now);
+    if (leased.isPresent()) {
+      return leased.get();
     }
     // A round under way may have begun too early. The one after it cannot have.
+    Reading reading;
     do {
       reading = Ledgers.await(round());
     } while (!reading.holdsAt(now));
     return reading;
+  }
+
+  /** The last reading, if its lease holds. One that is half spent is renewed in the background. */
+  Optional<Reading> leasedAt(long now) {
+    Reading reading = last;
+    if (reading == null || !reading.holdsAt(now)) {
+      return Optional.empty();
+    }
+    if (!reading.holdsAt(now + LEASE.toNanos() / 2)) {
+      var unusedRenewal = round();
+    }
+    return Optional.of(reading);
   }
 
   /** A manifest that is known to have been published. */

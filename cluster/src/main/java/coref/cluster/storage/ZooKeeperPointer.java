@@ -40,6 +40,11 @@ final class ZooKeeperPointer implements EpochPointer {
   }
 
   @Override
+  public Optional<Manifest> latestIfKnown() {
+    return latest.leasedAt(System.nanoTime()).map(LatestEpoch.Reading::manifest);
+  }
+
+  @Override
   public Optional<Manifest> at(long epoch) throws IOException {
     Pointer pointer = latest.read().pointer();
     if (epoch < pointer.oldest() || epoch > pointer.epoch()) {

@@ -19,12 +19,12 @@ final class Epochs implements AutoCloseable {
   interface Reading extends Function<Manifest, CompletableFuture<Reply>> {}
 
   private final EpochPointer pointer;
-  private final LatestEpoch latest;
+  private final NewestSnapshot latest;
   private final Pool lookups = new Pool("older-epochs", 2);
 
   Epochs(EpochPointer pointer) throws IOException {
     this.pointer = pointer;
-    this.latest = new LatestEpoch(pointer);
+    this.latest = new NewestSnapshot(pointer);
   }
 
   Manifest lastSeen() {

@@ -48,7 +48,7 @@ public final class PeerServer {
 
   private void accept(NetSocket socket) {
     long timer = loop.vertx().setTimer(HANDSHAKE_MILLIS, late -> socket.close());
-    Wire wire = new Wire(socket, secret);
+    Wire wire = new Wire(loop, socket, secret);
     wire.awaitGreeting(
         () -> {
           loop.vertx().cancelTimer(timer);

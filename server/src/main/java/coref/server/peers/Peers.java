@@ -86,7 +86,7 @@ public final class Peers {
     private void greet(NetSocket connected) {
       socket = connected;
       socket.closeHandler(closed -> fail("hung up"));
-      Wire wire = new Wire(socket, secret);
+      Wire wire = new Wire(loop, socket, secret);
       wire.greet(
           () -> {
             trusted = wire;

@@ -3,6 +3,7 @@ package coref.server.peers;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coref.cluster.node.Secret;
+import coref.server.EventLoop;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
@@ -36,11 +37,14 @@ final class Wire {
 
   record Frame(int id, int code, byte[] payload) {}
 
+  private final EventLoop loop;
   private final NetSocket socket;
   private final Secret secret;
   private final RecordParser parser = RecordParser.newFixed(1);
+  private Buffer unwritten;
 
-  Wire(NetSocket socket, Secret secret) {
+  Wire(EventLoop loop, NetSocket socket, Secret secret) {
+    this.loop = loop;
     this.socket = socket;
     this.secret = secret;
     socket.handler(parser);
@@ -100,14 +104,23 @@ final class Wire {
                 }));
   }
 
-  void send(Frame frame) {
-    int length = ID_AND_CODE_BYTES + frame.payload.length;
-    socket.write(
-        Buffer.buffer(Integer.BYTES + length)
-            .appendInt(length)
-            .appendInt(frame.id)
-            .appendByte((byte) frame.code)
-            .appendBytes(frame.payload));
+  /** Frames that are sent before the event loop gets to them leave in one write. Thread-safe. */
+  synchronized void send(Frame frame) {
+    if (unwritten == null) {
+      unwritten = Buffer.buffer(1024);
+      loop.execute(() -> socket.write(takeUnwritten()));
+    }
+    unwritten
+        .appendInt(ID_AND_CODE_BYTES + frame.payload.length)
+        .appendInt(frame.id)
+        .appendByte((byte) frame.code)
+        .appendBytes(frame.payload);
+  }
+
+  private synchronized Buffer takeUnwritten() {
+    Buffer frames = unwritten;
+    unwritten = null;
+    return frames;
   }
 
   private void expectExactly(String text, Runnable then) {

@@ -48,6 +48,11 @@ final class LocalPointer implements EpochPointer {
   }
 
   @Override
+  public Optional<Manifest> latestIfKnown() {
+    return Optional.of(latest);
+  }
+
+  @Override
   public Optional<Manifest> at(long epoch) throws IOException {
     if (epoch < oldest || epoch > latest.epoch()) {
       return Optional.empty();

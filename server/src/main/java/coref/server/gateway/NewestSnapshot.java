@@ -1,40 +1,49 @@
 package coref.server.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the promise that epochs go forward only. A request gets the result of a read of the pointer
  * that began after the request did, never of one that was already under way. All requests that
- * arrive during one read share the next.
+ * arrive during one read share the next. While the pointer holds a lease, none has to wait.
  */
-final class LatestEpoch implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LatestEpoch.class);
+final class NewestSnapshot implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NewestSnapshot.class);
   private static final long PATIENCE_MILLIS = 2000;
 
   /** Without requests the pointer is still read this often, since the backlog depends on it. */
   private static final long IDLE_MILLIS = 500;
 
   private final EpochPointer pointer;
-  private final Thread reader = new Thread(this::readOnAndOn, "latest-epoch");
-  private volatile Manifest lastSeen;
+  private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
+  private final AtomicReference<Manifest> lastSeen;
   private CompletableFuture<Manifest> nextRead;
 
-  LatestEpoch(EpochPointer pointer) throws IOException {
+  NewestSnapshot(EpochPointer pointer) throws IOException {
     this.pointer = pointer;
-    lastSeen = pointer.latest();
+    lastSeen = new AtomicReference<>(pointer.latest());
     reader.setDaemon(true);
     reader.start();
   }
 
   /** A snapshot at least as new as any published before this call. Fails soon if in doubt. */
-  synchronized CompletableFuture<Manifest> get() {
+  CompletableFuture<Manifest> get() {
+    return pointer
+        .latestIfKnown()
+        .map(known -> completedFuture(saw(known)))
+        .orElseGet(this::joinNextRead);
+  }
+
+  private synchronized CompletableFuture<Manifest> joinNextRead() {
     if (nextRead == null || nextRead.isDone()) {
       nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
       notifyAll();
@@ -48,7 +57,12 @@ final class LatestEpoch implements AutoCloseable {
 
   /** The newest snapshot known here, which may be stale. No answer may be read from it. */
   Manifest lastSeen() {
-    return lastSeen;
+    return lastSeen.get();
+  }
+
+  private Manifest saw(Manifest snapshot) {
+    lastSeen.accumulateAndGet(snapshot, (old, seen) -> seen.epoch() > old.epoch() ? seen : old);
+    return snapshot;
   }
 
   private void readOnAndOn() {
@@ -73,11 +87,7 @@ final class LatestEpoch implements AutoCloseable {
 
   private void read(CompletableFuture<Manifest> waiting) {
     try {
-      Manifest latest = pointer.latest();
-      if (latest.epoch() > lastSeen.epoch()) {
-        lastSeen = latest;
-      }
-      waiting.complete(lastSeen);
+      waiting.complete(saw(pointer.latest()));
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not read the epoch pointer", e);
       waiting.completeExceptionally(e);

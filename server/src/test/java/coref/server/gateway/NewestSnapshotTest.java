@@ -18,7 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
-class LatestEpochTest {
+class NewestSnapshotTest {
   private final Semaphore readsBegun = new Semaphore(0);
   private final BlockingQueue<Long> results = new LinkedBlockingQueue<>(List.of(0L));
 
@@ -44,7 +44,7 @@ class LatestEpochTest {
 
   @Test
   void requestsNeverJoinAReadThatIsUnderWayAndShareTheNext() throws Exception {
-    try (LatestEpoch latest = new LatestEpoch(pointer)) {
+    try (NewestSnapshot latest = new NewestSnapshot(pointer)) {
       readsBegun.acquire(2);
       CompletableFuture<Manifest> first = latest.get();
       CompletableFuture<Manifest> second = latest.get();
@@ -56,7 +56,7 @@ class LatestEpochTest {
 
   @Test
   void aReadThatHangsFailsTheRequestAndGivesItNoOldEpoch() throws Exception {
-    try (LatestEpoch latest = new LatestEpoch(pointer)) {
+    try (NewestSnapshot latest = new NewestSnapshot(pointer)) {
       assertThatThrownBy(() -> latest.get().get(1, MINUTES)).hasCauseInstanceOf(Problem.class);
     }
   }
