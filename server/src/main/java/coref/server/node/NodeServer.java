@@ -3,6 +3,7 @@ package coref.server.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.cluster.node.Child;
+import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.storage.ClusterStorage;
@@ -74,7 +75,7 @@ public final class NodeServer implements Deployment {
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
   public static List<Child> children(NodeConfig node) {
     var unused = List.of(listener(node), limits(node));
-    return List.of(Child.everywhere("server", NodeServer.class, HEAP_MB));
+    return List.of(Child.everywhere("server", NodeServer.class, HEAP_MB, Jvm.QUICK_COMPILER_ONLY));
   }
 
   /** Where clients reach the node. */
