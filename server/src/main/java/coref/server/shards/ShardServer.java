@@ -30,6 +30,7 @@ public final class ShardServer implements AutoCloseable {
   private final SegmentFolder folder;
   private final Map<List<Segment>, Opened> views = new HashMap<>();
   private final Pool loading = new Pool("load", 8);
+  private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
   private final Pool streams = new Pool("stream", Math.max(Pool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
@@ -51,14 +52,10 @@ public final class ShardServer implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> answer(ShardRead read) {
-    if (read.bulk()) {
-      return using(read.segments(), view -> streams.call(() -> answer(view, read)));
-    }
-    return using(read.segments(), view -> CompletableFuture.completedFuture(answer(view, read)));
-  }
-
-  private static byte[] answer(ShardView view, ShardRead read) {
-    return ShardAnswers.answer(view, read.resolution(), read.request());
+    Pool pool = read.bulk() ? streams : queries;
+    return using(
+        read.segments(),
+        view -> pool.call(() -> ShardAnswers.answer(view, read.resolution(), read.request())));
   }
 
   /** Completes once these segments can be read, and keeps them for a while. */
@@ -116,6 +113,7 @@ public final class ShardServer implements AutoCloseable {
   public void close() {
     sweeper.shutdown();
     loading.close();
+    queries.close();
     streams.close();
     closeUnusedFor(Duration.ZERO);
   }
