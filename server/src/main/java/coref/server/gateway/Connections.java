@@ -1,27 +1,29 @@
 package coref.server.gateway;
 
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
-import java.time.Duration;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps idle connections from crowding out busy ones. A connection is idle until the head of a
- * request is complete, however many bytes trickle in, and again from the end of the reply. Used on
- * the event loop only.
+ * Keeps slow clients from crowding out the others. A connection is idle until the head of a request
+ * is complete, however many bytes trickle in, and again from the end of the reply. When connections
+ * run out, the longest idle is closed; when memory does, the one that has left a reply unread for
+ * longest. Used on the event loop only.
  */
 final class Connections {
-  private final int most;
-  private final Duration patience;
+  private final Limits limits;
   private final Set<HttpConnection> open = new HashSet<>();
   private final Map<HttpConnection, Long> idleSince = new LinkedHashMap<>();
+  private final Map<HttpConnection, Long> unread = new LinkedHashMap<>();
+  private long unreadBytes;
 
-  Connections(int most, Duration patience) {
-    this.most = most;
-    this.patience = patience;
+  Connections(Limits limits) {
+    this.limits = limits;
   }
 
   void opened(HttpConnection connection) {
@@ -30,19 +32,33 @@ final class Connections {
     connection.closeHandler(closed -> forget(connection));
     // A client that hangs up is no news.
     connection.exceptionHandler(failure -> {});
-    if (open.size() > most) {
+    if (open.size() > limits.connections()) {
       close(idleSince.keySet().iterator().next());
     }
   }
 
-  /** Refuses, and hangs up, if the client sends requests without reading their replies. */
-  boolean begin(HttpServerRequest request) {
-    if (request.response().writeQueueFull()) {
-      close(request.connection());
-      return false;
-    }
+  void begin(HttpServerRequest request) {
     idleSince.remove(request.connection());
-    return true;
+  }
+
+  /** Counts the bytes against the connection until they have left. */
+  Future<Void> written(HttpConnection connection, long bytes, Future<Void> left) {
+    if (!left.isComplete() && open.contains(connection)) {
+      unread.merge(connection, bytes, Long::sum);
+      unreadBytes += bytes;
+      left.onComplete(done -> read(connection, bytes));
+      while (unreadBytes > limits.bytesInFlight()) {
+        close(unread.keySet().iterator().next());
+      }
+    }
+    return left;
+  }
+
+  private void read(HttpConnection connection, long bytes) {
+    if (unread.containsKey(connection)) {
+      unreadBytes -= bytes;
+      unread.compute(connection, (same, held) -> held == bytes ? null : held - bytes);
+    }
   }
 
   void end(HttpServerRequest request) {
@@ -54,7 +70,7 @@ final class Connections {
   void closeIdle() {
     long now = System.nanoTime();
     idleSince.entrySet().stream()
-        .takeWhile(idle -> now - idle.getValue() > patience.toNanos())
+        .takeWhile(idle -> now - idle.getValue() > limits.patience().toNanos())
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::close);
@@ -62,11 +78,13 @@ final class Connections {
 
   private void close(HttpConnection connection) {
     forget(connection);
-    connection.close();
+    // Closing gracefully would wait for a client that does not read.
+    ((ConnectionBase) connection).channelHandlerContext().close();
   }
 
   private void forget(HttpConnection connection) {
     open.remove(connection);
     idleSince.remove(connection);
+    read(connection, unread.getOrDefault(connection, 0L));
   }
 }

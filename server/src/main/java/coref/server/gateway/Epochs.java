@@ -31,6 +31,11 @@ final class Epochs implements AutoCloseable {
     return latest.lastSeen();
   }
 
+  /** Fails soon if this node is cut off. */
+  CompletableFuture<Manifest> latest() {
+    return latest.get();
+  }
+
   CompletableFuture<Reply> readLatest(Reading reading) {
     return latest.get().thenCompose(snapshot -> read(snapshot, reading));
   }

@@ -34,7 +34,7 @@ public final class Gateway implements AutoCloseable {
     this.limits = limits;
     SnapshotReader.warmUp();
     uploads = new Uploads(limits);
-    connections = new Connections(limits.connections(), limits.patience());
+    connections = new Connections(limits);
     epochs = new Epochs(deployment.storage().pointer());
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
@@ -73,7 +73,7 @@ public final class Gateway implements AutoCloseable {
                   .createHttpServer(options(listener))
                   .connectionHandler(connections::opened)
                   .requestHandler(router::handle)
-                  .invalidRequestHandler(Router::handleMalformed)
+                  .invalidRequestHandler(router::handleMalformed)
                   .listen(listener.port(), listener.host());
             });
     String host = listener.host().contains(":") ? "[" + listener.host() + "]" : listener.host();

@@ -60,8 +60,10 @@ final class Ingest implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> store(Uploads.Upload upload) {
-    // Asking first spares an overloaded node the parsing.
-    return allowance(0)
+    // Asking first spares an overloaded node the parsing, and the client of a cut-off one the wait.
+    return epochs
+        .latest()
+        .thenCompose(known -> allowance(0))
         .thenCompose(
             allowed -> {
               if (weight() > 0 && weight() >= allowed) {

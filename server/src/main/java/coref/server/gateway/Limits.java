@@ -6,7 +6,8 @@ import java.time.Duration;
  * What bounds a gateway's memory, and the distributor's.
  *
  * @param requestBytes the largest body
- * @param bytesInFlight all bodies together, from their first byte until they are durable
+ * @param bytesInFlight all bodies together, from their first byte until they are durable; and as
+ *     much again for replies that their clients have not read
  * @param backlogPerShard acknowledged mentions that no snapshot holds, for each shard
  * @param patience how long a connection may be idle, or a client take to send a body
  */

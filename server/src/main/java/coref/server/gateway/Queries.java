@@ -32,8 +32,16 @@ final class Queries {
     void write(T found, JsonGenerator json) throws IOException;
   }
 
+  /** Asks for something that a snapshot may not hold. */
+  private interface Question<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
+
   private final Deployment deployment;
   private final Epochs epochs;
+
+  /** Long pages have a line of their own, so that they cannot keep the others waiting. */
+  private final Turns longPages = new Turns(32);
+
+  private final Turns others = new Turns(1024);
 
   Queries(Deployment deployment, Epochs epochs) {
     this.deployment = deployment;
@@ -41,80 +49,62 @@ final class Queries {
   }
 
   CompletableFuture<Reply> mention(Request request) {
-    String id = request.argument();
-    return answer(
-        null,
-        reader -> reader.mention(id),
-        Queries::writeResolved,
-        "has no mention with this id. One that was just acknowledged appears within two epochs.");
+    return epochs.readLatest(
+        reading(1, reader -> reader.mention(request.argument()), Queries::writeResolved));
   }
 
   CompletableFuture<Reply> entity(Request request) {
     int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
     Cursor cursor = cursor(request);
-    return answer(
-        cursor,
-        reader -> reader.entity(request.argument(), limit, cursor),
-        Queries::writeListing,
-        "has no entity with this id. Find one by a mention's id, or with /v1/search.");
+    Question<Listing> question = reader -> reader.entity(request.argument(), limit, cursor);
+    return read(cursor, reading(limit, question, Queries::writeListing));
   }
 
   CompletableFuture<Reply> search(Request request) {
     Query query = query(request);
-    return answer(null, reader -> reader.search(query), Queries::writeHits);
+    Question<List<Hit>> question = reader -> reader.search(query).thenApply(Optional::of);
+    return epochs.readLatest(reading(query.limit(), question, Queries::writeHits));
   }
 
   CompletableFuture<Reply> conflicts(Request request) {
     int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
     Cursor cursor = cursor(request);
-    return answer(cursor, reader -> reader.conflicts(limit, cursor), Queries::writeConflicts);
-  }
-
-  private <T> CompletableFuture<Reply> answer(
-      Cursor cursor, Function<SnapshotReader, CompletableFuture<T>> question, Writer<T> writer) {
-    return read(
-        cursor,
-        snapshot ->
-            question.apply(reader(snapshot)).thenApply(found -> reply(snapshot, found, writer)));
-  }
-
-  private <T> CompletableFuture<Reply> answer(
-      Cursor cursor,
-      Function<SnapshotReader, CompletableFuture<Optional<T>>> question,
-      Writer<T> writer,
-      String ifMissing) {
-    return read(
-        cursor,
-        snapshot ->
-            question
-                .apply(reader(snapshot))
-                .thenApply(
-                    found ->
-                        found.isPresent()
-                            ? reply(snapshot, found.get(), writer)
-                            : notFound(snapshot, ifMissing)));
+    Question<Page<Conflict>> question =
+        reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
+    return read(cursor, reading(limit, question, Queries::writeConflicts));
   }
 
   private CompletableFuture<Reply> read(Cursor cursor, Epochs.Reading reading) {
     return cursor == null ? epochs.readLatest(reading) : epochs.readAt(cursor.epoch(), reading);
   }
 
-  private SnapshotReader reader(Manifest snapshot) {
-    return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
+  private <T> Epochs.Reading reading(int items, Question<T> question, Writer<T> writer) {
+    Turns turns = items > PAGE ? longPages : others;
+    return snapshot -> turns.take(() -> ask(snapshot, question, writer));
   }
 
-  private static <T> Reply reply(Manifest snapshot, T found, Writer<T> writer) {
+  private <T> CompletableFuture<Reply> ask(
+      Manifest snapshot, Question<T> question, Writer<T> writer) {
+    long epoch = snapshot.epoch();
+    return question
+        .apply(new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false)))
+        .thenApply(
+            found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
+  }
+
+  private static <T> Reply reply(long epoch, T found, Writer<T> writer) {
     return Reply.object(
         json -> {
-          json.writeNumberField("epoch", snapshot.epoch());
+          json.writeNumberField("epoch", epoch);
           writer.write(found, json);
         });
   }
 
-  private static Reply notFound(Manifest snapshot, String lack) {
-    return new Problem(404, "Epoch " + snapshot.epoch() + " " + lack)
-        .member("epoch", snapshot.epoch())
-        .toReply();
+  private static Reply notFound(long epoch) {
+    String detail =
+        "Epoch %d has nothing with this id. A mention that was just acknowledged appears within"
+            + " two epochs; /v1/search finds entities by name.";
+    return new Problem(404, detail.formatted(epoch)).member("epoch", epoch).toReply();
   }
 
   private static Cursor cursor(Request request) {

@@ -22,12 +22,17 @@ import org.slf4j.LoggerFactory;
 final class Response {
   private static final Logger LOG = LoggerFactory.getLogger(Response.class);
 
+  /** About what a write that waits costs beside its body. */
+  private static final int HEAD_BYTES = 1024;
+
   private final HttpServerRequest request;
   private final HttpServerResponse response;
+  private final Connections connections;
   private final Context loop = Vertx.currentContext();
   private final Promise<Integer> finished = Promise.promise();
 
-  Response(HttpServerRequest request) {
+  Response(HttpServerRequest request, Connections connections) {
+    this.connections = connections;
     this.request = request;
     this.response = request.response();
   }
@@ -48,6 +53,10 @@ final class Response {
     // A cache that answered in a gateway's place could go back in time.
     response.putHeader("Cache-Control", "no-store");
     reply.headers().forEach(response::putHeader);
+    if (!request.isEnded() && request.headers().contains("Expect")) {
+      // The client will not send the body that the connection still waits for.
+      response.putHeader("Connection", "close");
+    }
     if (reply.rest() == null || request.method().equals(HttpMethod.HEAD)) {
       end(reply);
     } else {
@@ -62,17 +71,20 @@ final class Response {
       end(part);
       return;
     }
-    response
-        .write(Buffer.buffer(part.body()))
+    counted(part, response.write(Buffer.buffer(part.body())))
         .compose(sent -> Future.fromCompletionStage(part.rest().get(), loop))
         .onComplete(this::write, this::breakOff);
   }
 
   private void end(Reply last) {
     if (!response.closed()) {
-      response.end(Buffer.buffer(last.body()));
+      counted(last, response.end(Buffer.buffer(last.body())));
     }
     finished.complete(response.getStatusCode());
+  }
+
+  private Future<Void> counted(Reply part, Future<Void> left) {
+    return connections.written(request.connection(), HEAD_BYTES + part.body().length, left);
   }
 
   /** Without its last chunk, no client can take the stream for a whole one. */

@@ -28,10 +28,8 @@ final class Router {
 
   void handle(HttpServerRequest http) {
     long began = System.nanoTime();
-    if (!connections.begin(http)) {
-      return;
-    }
-    Response response = new Response(http);
+    connections.begin(http);
+    Response response = new Response(http, connections);
     String path = NO_ROUTE;
     CompletableFuture<Reply> reply;
     try {
@@ -84,7 +82,7 @@ final class Router {
   }
 
   /** Answers what could not be read as HTTP. Nothing after it on the connection can be trusted. */
-  static void handleMalformed(HttpServerRequest http) {
+  void handleMalformed(HttpServerRequest http) {
     Throwable cause = http.decoderResult().cause();
     Problem problem;
     if (cause instanceof TooLongHttpLineException) {
@@ -94,6 +92,8 @@ final class Router {
     } else {
       problem = new Problem(400, "This is not an HTTP/1.1 request; percent-encode the URL.");
     }
-    new Response(http).send(failedFuture(problem)).onComplete(sent -> http.connection().close());
+    new Response(http, connections)
+        .send(failedFuture(problem))
+        .onComplete(sent -> http.connection().close());
   }
 }

@@ -75,7 +75,11 @@ public final class NodeServer implements Deployment {
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
   public static List<Child> children(NodeConfig node) {
     var unused = List.of(listener(node), limits(node));
-    return List.of(Child.everywhere("server", NodeServer.class, HEAP_MB, Jvm.QUICK_COMPILER_ONLY));
+    // On a core or two, the optimizing compiler starves a server that starts under load.
+    return List.of(
+        node.cores() <= 2
+            ? Child.everywhere("server", NodeServer.class, HEAP_MB, Jvm.QUICK_COMPILER_ONLY)
+            : Child.everywhere("server", NodeServer.class, HEAP_MB));
   }
 
   /** Where clients reach the node. */

@@ -123,6 +123,7 @@ class QueriesTest {
         List.of("/v1/mentions/m", "/v1/snapshots/latest", "/v1/snapshots/" + epoch, "/readyz")) {
       assertThat(problem(rig.get(path), 503).header("Coref-Epoch")).isNull();
     }
+    problem(rig.post(Rig.mentions(0, 1)), 503);
     assertThat(rig.get("/healthz").status()).isEqualTo(200);
     rig.cutOff = false;
     assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
