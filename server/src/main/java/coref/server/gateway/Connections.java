@@ -47,7 +47,7 @@ final class Connections {
       unread.merge(connection, bytes, Long::sum);
       unreadBytes += bytes;
       left.onComplete(done -> read(connection, bytes));
-      while (unreadBytes > limits.bytesInFlight()) {
+      while (unreadBytes > limits.bytesInFlight() && unread.size() > 1) {
         close(unread.keySet().iterator().next());
       }
     }

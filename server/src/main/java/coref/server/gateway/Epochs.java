@@ -36,6 +36,10 @@ final class Epochs implements AutoCloseable {
     return latest.get();
   }
 
+  CompletableFuture<Reply> unlessCutOff(CompletableFuture<Reply> reply) {
+    return latest.unlessCutOff(reply);
+  }
+
   CompletableFuture<Reply> readLatest(Reading reading) {
     return latest.get().thenCompose(snapshot -> read(snapshot, reading));
   }
@@ -63,9 +67,8 @@ final class Epochs implements AutoCloseable {
         .orTimeout(PATIENCE_SECONDS, SECONDS);
   }
 
-  private static CompletableFuture<Reply> read(Manifest snapshot, Reading reading) {
-    return reading
-        .apply(snapshot)
+  private CompletableFuture<Reply> read(Manifest snapshot, Reading reading) {
+    return unlessCutOff(reading.apply(snapshot))
         .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
   }
 

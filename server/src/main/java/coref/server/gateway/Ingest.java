@@ -43,20 +43,21 @@ final class Ingest implements AutoCloseable {
   }
 
   CompletableFuture<Reply> mentions(Request request) {
-    Context loop = Vertx.currentContext();
     return uploads
         .receive(request.http())
         .toCompletionStage()
         .toCompletableFuture()
-        .thenCompose(
-            upload -> {
-              CompletableFuture<Reply> stored = store(upload);
-              // The log holds the bytes until it is done with them, even if the client has gone.
-              return stored
-                  .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()))
-                  .copy()
-                  .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
-            });
+        .thenCompose(this::answer);
+  }
+
+  private CompletableFuture<Reply> answer(Uploads.Upload upload) {
+    Context loop = Vertx.currentContext();
+    // The log holds the bytes until it is done with them, even if the client is answered sooner.
+    CompletableFuture<Reply> stored =
+        store(upload).whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
+    return epochs
+        .unlessCutOff(stored)
+        .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
   }
 
   private CompletableFuture<Reply> store(Uploads.Upload upload) {

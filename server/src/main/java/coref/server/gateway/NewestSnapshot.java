@@ -1,12 +1,15 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,12 +23,13 @@ final class NewestSnapshot implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NewestSnapshot.class);
   private static final long PATIENCE_MILLIS = 2000;
 
-  /** Without requests the pointer is still read this often, since the backlog depends on it. */
+  /** Without requests the pointer is still read this often, to notice epochs and splits. */
   private static final long IDLE_MILLIS = 500;
 
   private final EpochPointer pointer;
   private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
   private final AtomicReference<Manifest> lastSeen;
+  private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
 
   NewestSnapshot(EpochPointer pointer) throws IOException {
@@ -48,11 +52,23 @@ final class NewestSnapshot implements AutoCloseable {
       nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
       notifyAll();
     }
-    return nextRead.exceptionally(
-        failure -> {
-          throw Problem.unavailable(
-              "This node cannot be sure which epoch is the newest; try again, or ask another node.");
-        });
+    return nextRead.exceptionallyCompose(failure -> failedFuture(unsure()));
+  }
+
+  private static Problem unsure() {
+    return Problem.unavailable(
+        "This node cannot be sure which epoch is the newest; try again, or ask another node.");
+  }
+
+  /**
+   * The work's outcome, unless a read of the pointer fails first. A node that has just been cut off
+   * learns of it that way well before its calls to shards and bookies time out.
+   */
+  <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
+    CompletableFuture<T> outcome = work.copy();
+    underWay.add(outcome);
+    var unused = outcome.whenComplete((result, failure) -> underWay.remove(outcome));
+    return outcome;
   }
 
   /** The newest snapshot known here, which may be stale. No answer may be read from it. */
@@ -91,6 +107,7 @@ final class NewestSnapshot implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not read the epoch pointer", e);
       waiting.completeExceptionally(e);
+      underWay.forEach(outcome -> outcome.completeExceptionally(unsure()));
     }
   }
 

@@ -4,7 +4,6 @@ import static coref.server.gateway.QueriesTest.problem;
 import static coref.server.gateway.Rig.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.server.gateway.Rig.Answer;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -144,13 +142,16 @@ class IngestTest {
     String moreThanASocketHolds = "GET /openapi.json HTTP/1.1\r\nHost: x\r\n\r\n".repeat(1500);
     try (Rig rig = new Rig(folder, new Limits(1000, 1000, 100, 20, Duration.ofHours(1)));
         Socket greedy = rig.connect(moreThanASocketHolds)) {
-      Callable<Boolean> poke =
-          () -> {
-            greedy.getOutputStream().write('\n');
-            return false;
-          };
-      assertThatIOException().isThrownBy(() -> Rig.await(poke));
-      assertThat(rig.get("/healthz").status()).isEqualTo(200);
+      Rig.await(() -> rig.get("/healthz").status() == 200 && isReset(greedy));
+    }
+  }
+
+  private static boolean isReset(Socket socket) {
+    try {
+      socket.getOutputStream().write('\n');
+      return false;
+    } catch (IOException reset) {
+      return true;
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,16 @@ class QueriesTest {
     assertThat(rig.get("/healthz").status()).isEqualTo(200);
     rig.cutOff = false;
     assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aQueryUnderWayIsGivenUpWhenTheNodeIsCutOff() throws Exception {
+    rig.shardsSilent = true;
+    FutureTask<Answer> answer = new FutureTask<>(() -> rig.get("/v1/mentions/m"));
+    new Thread(answer).start();
+    Rig.await(() -> rig.unansweredReads.get() > 0);
+    rig.cutOff = true;
+    problem(answer.get(), 503);
   }
 
   @Test

@@ -73,6 +73,8 @@ final class Rig implements Deployment, AutoCloseable {
   volatile boolean epochsHeld;
   volatile boolean cutOff;
   volatile boolean logBroken;
+  volatile boolean shardsSilent;
+  final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
 
   final LocalStorage files;
@@ -287,6 +289,10 @@ final class Rig implements Deployment, AutoCloseable {
 
   @Override
   public Shards shards(Manifest snapshot, boolean bulk) {
+    if (shardsSilent) {
+      unansweredReads.incrementAndGet();
+      return (epoch, shard, request) -> new CompletableFuture<>();
+    }
     return (epoch, shard, request) ->
         readsUntilFailure.getAndDecrement() == 0
             ? failedFuture(new IOException("the shard is away"))
