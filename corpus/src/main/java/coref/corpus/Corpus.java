@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
  * alone, in microseconds, from the recipe. Day 0 is the base. Safe for many threads.
  */
 public final class Corpus {
-  /** Four different people in every corpus have this name, and two of them live in Leeds. */
+  /** Four different people in every corpus have this name, and two of them are from Leeds. */
   public static final String DEMO_NAME = "Maria Okafor";
 
   public static final String HOT_NAME = "Wei Wang";
