@@ -43,16 +43,21 @@ final class Lexicon {
    * Where a name is filed, or a range of such places.
    *
    * @param omitted the word that these rows leave out, or ""
+   * @param like a word like which the names sought have one, or "" for all names
    */
-  record Place(String omitted, long first, long last) {
+  record Place(String omitted, long first, long last, String like) {
+    Place seeking(String word) {
+      return new Place(omitted, first, last, word);
+    }
+
     void writeTo(ByteWriter out) {
-      out.string(omitted).fixed64(first).varint(last - first);
+      out.string(omitted).fixed64(first).varint(last - first).string(like);
     }
 
     static Place readFrom(ByteReader in) {
       String omitted = in.string();
       long first = in.fixed64();
-      return new Place(omitted, first, first + in.varint());
+      return new Place(omitted, first, first + in.varint(), in.string());
     }
   }
 
@@ -145,8 +150,8 @@ final class Lexicon {
   private static void addPair(String anchor, String other, Set<Place> places) {
     int head = Math.max(1, Math.min(LETTERS, (other.length() - 1) / 2));
     int tail = Math.max(1, Math.min(LETTERS, other.length() - 1 - head));
-    places.add(byHead(anchor, other, head));
-    places.add(byTail(anchor, other, tail));
+    places.add(byHead(anchor, other, head).seeking(other));
+    places.add(byTail(anchor, other, tail).seeking(other));
     if (head > 1) {
       places.add(byHead(anchor, other.substring(0, 1), LETTERS));
     }
@@ -165,8 +170,9 @@ final class Lexicon {
   /** Anchors at the ends of a word, as long as suits a word of {@code length} letters. */
   private static void addEnds(String word, int length, String initial, Set<Place> places) {
     int end = Math.min(word.length(), Math.max(1, Math.min(LETTERS, (length - 1) / 2)));
-    places.add(place("", word.substring(0, end) + "…", 0, initial, LETTERS));
-    places.add(place("", "…" + word.substring(word.length() - end), 0, initial, LETTERS));
+    places.add(place("", word.substring(0, end) + "…", 0, initial, LETTERS).seeking(word));
+    places.add(
+        place("", "…" + word.substring(word.length() - end), 0, initial, LETTERS).seeking(word));
   }
 
   private static Place byHead(String anchor, String other, int letters) {
@@ -185,7 +191,7 @@ final class Lexicon {
       shift -= LETTER_BITS;
       first |= (i < word.length() ? word.charAt(i) % 31 + 1L : 0) << shift;
     }
-    return new Place(omitted, first, first | ((1L << shift) - 1));
+    return new Place(omitted, first, first | ((1L << shift) - 1), "");
   }
 
   /** Adds an entry's uses to those of the same name in the row. */
@@ -219,7 +225,10 @@ final class Lexicon {
         place.last,
         (key, row) -> {
           for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-            consumer.accept(Entry.readFrom(in));
+            Entry entry = Entry.readFrom(in);
+            if (place.like.isEmpty() || Words.hasWordLike(entry.rest, place.like)) {
+              consumer.accept(entry);
+            }
           }
           return ++seen[0] < SCAN_ROWS;
         });

@@ -16,6 +16,7 @@ final class Words {
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;
   private static final Pattern MARKS = Pattern.compile("\\p{Mn}");
+  private static final Pattern THREE_HAN = Pattern.compile("\\p{IsHan}{3}");
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
 
   /** Loaded on first need, since that takes most of a second. */
@@ -95,6 +96,10 @@ final class Words {
       if (!isAscii(latin)) {
         latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
       }
+      if (THREE_HAN.matcher(word).matches()) {
+        // A surname and a given name, which pinyin writes as one word: "Deng Xiaolan".
+        latin = latin.replaceFirst(" (\\w+)$", "$1");
+      }
       if (LATIN.size() >= CACHED_WORDS) {
         LATIN.clear();
       }
@@ -112,6 +117,31 @@ final class Words {
       }
     }
     return true;
+  }
+
+  /** Whether the word, or one a typo away, is among words with spaces between them. */
+  static boolean hasWordLike(String words, String word) {
+    // A typo changes at most two letters of the set of a word's letters: a cheap first test.
+    int wanted = 0;
+    for (int i = 0; i < word.length(); i++) {
+      wanted |= 1 << word.charAt(i);
+    }
+    int letters = 0;
+    for (int from = 0, at = 0; at <= words.length(); at++) {
+      if (at < words.length() && words.charAt(at) != ' ') {
+        letters |= 1 << words.charAt(at);
+        continue;
+      }
+      if (Integer.bitCount(letters ^ wanted) <= 2) {
+        String found = words.substring(from, at);
+        if (found.equals(word) || oneTypoApart(found, word)) {
+          return true;
+        }
+      }
+      from = at + 1;
+      letters = 0;
+    }
+    return false;
   }
 
   /** Whether one wrong, missing or extra letter, or one swap of neighbours, parts two words. */

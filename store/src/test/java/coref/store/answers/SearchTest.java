@@ -39,6 +39,7 @@ class SearchTest {
           Seán O’Brien-Smith                   | Sean OBrien Smith      | true
           Георгий Жуков                        | Georgiy Zhukov         | true
           Wang Wei                             | 王伟                    | true
+          邓晓兰                                | Xiaolan Deng           | true
           Νίκος Παππάς                         | nikos pappas           | true
           Philips N.V.                         | philips nv             | true
           ???                                  | ???                    | true
