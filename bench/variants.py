@@ -58,6 +58,17 @@ def as_text(rows):
     ]
 
 
+def long_texts(rows):
+    """Contexts of some 200 words: 60 from the entity's own titles, the rest from anyone's."""
+    chance = random.Random(1)
+    words = collections.defaultdict(list)
+    for entity, mention in rows:
+        words[entity] += mention.get("context", "").split()
+    anyone = [word for own in words.values() for word in own]
+    text = lambda entity: chance.choices(words[entity] or anyone, k=60) + chance.choices(anyone, k=140)
+    return [(entity, {**m, "attrs": {}, "context": " ".join(text(entity))}) for entity, m in rows]
+
+
 def commonest_names(rows, count):
     names = dict(collections.Counter(m["name"] for _, m in rows).most_common(count))
     return [row for row in rows if row[1]["name"] in names]
@@ -81,6 +92,7 @@ def variants(data):
         "aminer_one_name": commonest_names(authors, 1),
         "aminer_five_names": commonest_names(authors, 5),
         "aminer_text": as_text(authors),
+        "aminer_long_text": long_texts(commonest_names(authors, 20)),
         "mixture": authors + patents + febrl,
     }
 

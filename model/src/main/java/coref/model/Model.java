@@ -18,7 +18,10 @@ public final class Model {
   private static final int FORMAT = 1;
 
   /** More rounds change little, and let relatives pass for noise. */
-  private static final int ROUNDS = 2;
+  private static final int ROUNDS = 4;
+
+  /** How many mentions all rounds together may resolve. A small sample needs more rounds. */
+  private static final int SEARCHED = 40_000;
 
   /** Finds a partition with a high score. Fitting calls it between estimates. */
   public interface Search {
@@ -45,7 +48,9 @@ public final class Model {
     Fit persons = sample.fit(Mention.Type.PERSON);
     Fit companies = sample.fit(Mention.Type.COMPANY);
     Model model = new Model(sample.offered(), persons.guess(), companies.guess());
-    for (int round = 0; round < ROUNDS; round++) {
+    int sampled = persons.observations().size() + companies.observations().size();
+    int rounds = Math.max(1, Math.min(ROUNDS, SEARCHED / (sampled + 1)));
+    for (int round = 0; round < rounds; round++) {
       model =
           new Model(
               sample.offered(),

@@ -51,7 +51,10 @@ public final class Sample {
     offered[mention.type().ordinal()]++;
     long id = Hashes.of(mention.id());
     Name name = Name.of(mention);
-    long clan = Hashes.of(mention.type().ordinal(), Words.sound(name.clan(mention.type())));
+    long clan =
+        Hashes.of(
+            mention.type().ordinal(),
+            Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
     if (uniform.wants(id) || clans.wants(clan)) {
       ByteWriter out = new ByteWriter();
       mention.writeTo(out);

@@ -1,7 +1,7 @@
 package coref.model;
 
-import coref.model.factors.Bag;
-import coref.model.factors.FieldTokens;
+import coref.model.factors.Circumstances;
+import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
 import coref.model.factors.Slot;
 import coref.model.factors.Trait;
@@ -16,44 +16,45 @@ import java.util.Map;
 /**
  * The sufficient statistics of a set of mentions of one type. Its score depends on the set alone,
  * and a change costs what it moves. Not thread-safe, even to ask for a gain.
+ *
+ * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
+ * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link Slot} for each thing that
+ * an entity has one of, and its {@link Circumstances}. docs/model.md gives the reasons.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
   private static final int TRAITS = Trait.ALL.size();
-  private static final double SPREAD = 0.5;
-  private static final double ALL = 0.2;
-  private static final double BIG = 3;
-  private static final double ROOM = 100;
-  private static final double FREE = 25;
-
-  /** Null while there are no mentions. */
-  private Weights weights;
-
-  private long size;
 
   /** By trait; null where no mention ever gave one. */
   private final Slot[] slots = new Slot[TRAITS];
 
-  private final Bag values;
-  private final Bag present;
+  private final Circumstances circumstances;
+
+  /** Those of the mentions' type; null before the first mention. */
+  private Weights weights;
+
+  private long size;
+  private long score;
 
   Summary() {
-    this(null, new FieldTokens(new Bag(), new Bag()));
+    this(null, 0, new Circumstances());
   }
 
-  private Summary(Weights weights, FieldTokens tokens) {
+  private Summary(Weights weights, long size, Circumstances circumstances) {
     this.weights = weights;
-    values = tokens.values();
-    present = tokens.present();
+    this.size = size;
+    this.circumstances = circumstances;
   }
 
   static Summary of(Features features, Weights weights) {
-    Summary summary = new Summary(weights, FieldTokens.of(features.fields(), weights));
-    summary.size = 1;
+    Value name = TraitValues.of(Trait.NAME, features, weights);
+    Summary summary =
+        new Summary(
+            weights, 1, FieldValues.of(features.fields(), weights.ambiguity(name), weights));
     for (Trait trait : Trait.ALL) {
-      Value value = TraitValues.of(trait, features, weights);
+      Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
       if (value != null) {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
@@ -77,13 +78,6 @@ public final class Summary {
 
   /** The entity's term of the corpus's score, in 1/{@link Model#NAT}. One mention scores 0. */
   public long score() {
-    if (size <= 1) {
-      return 0;
-    }
-    long score = prior(size) + shared(values.sums(), present.sums());
-    for (Slot slot : slots) {
-      score += slot == null ? 0 : slot.score();
-    }
     return score;
   }
 
@@ -92,31 +86,20 @@ public final class Summary {
     Map<String, Long> terms = new LinkedHashMap<>();
     terms.put("prior", prior(size));
     for (Trait trait : Trait.ALL) {
-      Slot slot = slots[trait.ordinal()];
-      terms.put(trait.label(), slot == null ? 0 : slot.score());
+      terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
     }
-    terms.put("attributes", shared(values.sums(), present.sums()));
+    terms.put("attributes_and_context", circumstances.shared());
+    terms.put("spread", circumstances.spread());
     return terms;
   }
 
-  private long prior(long mentions) {
-    return mentions <= 1
-        ? 0
-        : -(mentions - 1) * weights.prior()
-            + (long)
-                (BIG
-                    * Math.max(0, weights.strangers() - weights.prior())
-                    * (mentions - 1)
-                    / (mentions + 4));
-  }
-
-  private static long shared(Bag.Sums values, Bag.Sums present) {
-    double v =
-        Math.max(
-            0, (values.common() + ALL * (values.distinct() - values.common())) / Model.NAT - FREE);
-    return values.repeated()
-        - present.repeated()
-        - Math.round(Model.NAT * SPREAD * v * v / (v + ROOM));
+  /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */
+  public long dissent() {
+    long dissent = 0;
+    for (Slot slot : slots) {
+      dissent += slot == null ? 0 : slot.dissent();
+    }
+    return dissent;
   }
 
   /**
@@ -137,10 +120,22 @@ public final class Summary {
     change(part, -1);
   }
 
+  /** f(this + other) - f(this) - f(other). Changes neither; costs the smaller of the two. */
+  public long gain(Summary other) {
+    if (other.size > size) {
+      return other.gain(this);
+    }
+    return sameType(other) ? scoreWith(other, 1) - score - other.score : NEVER;
+  }
+
+  /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
+  public long hold(Summary part) {
+    return score - scoreWith(part, -1) - part.score;
+  }
+
   private void change(Summary other, int sign) {
     size += sign * other.size;
-    values.add(other.values, sign);
-    present.add(other.present, sign);
+    circumstances.add(other.circumstances, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (other.has(t)) {
         if (slots[t] == null) {
@@ -149,36 +144,34 @@ public final class Summary {
         slots[t].add(other.slots[t], sign);
       }
     }
+    addUpScore();
   }
 
-  /** f(this + other) - f(this) - f(other). Changes neither; costs the smaller of the two. */
-  public long gain(Summary other) {
-    if (other.size > size) {
-      return other.gain(this);
+  private void addUpScore() {
+    score = prior(size) + circumstances.shared() + circumstances.spread();
+    for (Slot slot : slots) {
+      score += slot == null ? 0 : slot.score();
     }
-    return sameType(other) ? scoreWith(other, 1) - score() - other.score() : NEVER;
-  }
-
-  /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
-  public long hold(Summary part) {
-    return score() - scoreWith(part, -1) - part.score();
   }
 
   private long scoreWith(Summary other, int sign) {
-    if (size + sign * other.size <= 1) {
+    long mentions = size + sign * other.size;
+    if (mentions <= 1) {
       return 0;
     }
-    long score =
-        prior(size + sign * other.size)
-            + shared(values.sumsWith(other.values, sign), present.sumsWith(other.present, sign));
+    long sum = prior(mentions) + circumstances.scoreWith(other.circumstances, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
-        score += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
+        sum += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
       } else if (other.has(t)) {
-        score += other.slots[t].score();
+        sum += other.slots[t].score();
       }
     }
-    return score;
+    return sum;
+  }
+
+  private long prior(long mentions) {
+    return mentions <= 1 ? 0 : weights.prior(mentions);
   }
 
   private boolean has(int trait) {
@@ -209,14 +202,21 @@ public final class Summary {
 
   private Keys keySource() {
     return new Keys(
-        weights, leader(Trait.NAME), leader(Trait.BIRTH_DATE), leader(Trait.IDENTIFIER), values);
+        weights,
+        leader(Trait.NAME),
+        leader(Trait.BIRTH_DATE),
+        leader(Trait.IDENTIFIER),
+        circumstances);
   }
 
   private Value leader(Trait trait) {
     return has(trait.ordinal()) ? slots[trait.ordinal()].leader() : null;
   }
 
-  /** Equal sets write equal bytes. */
+  /**
+   * The size; a bit for the type and one for each trait that is given; the circumstances; the
+   * slots. Equal sets write equal bytes.
+   */
   public void writeTo(ByteWriter out) {
     out.varint(size);
     if (size == 0) {
@@ -226,9 +226,7 @@ public final class Summary {
     for (int t = 0; t < TRAITS; t++) {
       flags |= has(t) ? 2 << t : 0;
     }
-    out.varint(flags);
-    values.writeTo(out, size == 1);
-    present.writeTo(out, size == 1);
+    circumstances.writeTo(out.varint(flags));
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
         slots[t].writeTo(out, size == 1);
@@ -241,17 +239,15 @@ public final class Summary {
     if (size == 0) {
       return new Summary();
     }
-    boolean single = size == 1;
     int flags = in.count();
     Weights weights = (flags & 1) == 1 ? persons : companies;
-    Summary summary =
-        new Summary(weights, new FieldTokens(Bag.read(in, single), Bag.read(in, single)));
-    summary.size = size;
+    Summary summary = new Summary(weights, size, Circumstances.read(in, size));
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
-        summary.slots[t] = Slot.read(in, weights.noise().get(t), single);
+        summary.slots[t] = Slot.read(in, weights.noise().get(t), size == 1);
       }
     }
+    summary.addUpScore();
     return summary;
   }
 }

@@ -139,7 +139,8 @@ final class Alignment {
       int i = Integer.numberOfTrailingZeros(left);
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        Relation likeness = mayPair(i, j) ? likeness(name.words[i], leader.words[j]) : null;
+        Relation likeness =
+            mayResemble(i, j) && mayPair(i, j) ? likeness(name.words[i], leader.words[j]) : null;
         if (likeness != null) {
           int slips = likeness == Relation.TYPOS ? 4 : likeness.isNoise() ? 2 : 1;
           doubt += Math.max(0, slips * SLIP / 2 - Math.abs(name.weights[i] - leader.weights[j]));
@@ -151,6 +152,18 @@ final class Alignment {
         }
       }
     }
+  }
+
+  /** Rules most pairs of words out by their letters alone, which is much faster. */
+  private boolean mayResemble(int i, int j) {
+    int one = name.letters(i);
+    int other = leader.letters(j);
+    return Integer.bitCount((one ^ other) << 1) <= 4
+        || name.words[i].charAt(0) == leader.words[j].charAt(0)
+        || (person
+            && (one | other) < 0
+            && ((one & other) < 0
+                || Math.min(name.words[i].length(), leader.words[j].length()) == 1));
   }
 
   /** How two different words may be one, or null. */
@@ -172,12 +185,13 @@ final class Alignment {
       return Relation.VARIANT;
     }
     boolean soundAlike = longer.length() > 4 && Words.sound(word) == Words.sound(leaderWord);
-    // The ending is what tells Daniela from Daniel and Maria from Mario.
-    if (soundAlike && ending(word) == ending(leaderWord)) {
-      return Relation.SPELLING;
-    }
+
     int most = longer.length() < 3 ? 0 : longer.length() < 6 ? 1 : 2;
     int slips = Typos.between(word, leaderWord, most);
+    // The ending is what tells Daniela from Daniel and Maria from Mario.
+    if (soundAlike && ending(word) == ending(leaderWord) && (slips == 1 || longer.length() > 5)) {
+      return Relation.SPELLING;
+    }
     if (slips <= most) {
       return slips == 1 ? Relation.TYPO : Relation.TYPOS;
     }

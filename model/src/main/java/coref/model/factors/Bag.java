@@ -2,217 +2,141 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
- * Tokens, each with how many mentions hold it and the sum of the weights that they give it.
- *
- * <p>An open-addressing table whose length stays within a constant factor of its content, so that
- * going through a small bag is cheap whatever it once held.
+ * Tokens, each with how many mentions hold it and the sum of the weights that they give it. The
+ * tokens lie side by side, to be gone through quickly. They are indexed only once they are looked
+ * up, which a single mention's seldom are.
  */
-public final class Bag {
+final class Bag {
   /** A tally is a count in the high bits and a sum of weights in the low ones. */
   private static final int SUM_BITS = 36;
 
-  private static final int[] NO_TOKENS = new int[1];
-  private static final long[] NO_TALLIES = new long[1];
+  private static final int MOST_UNINDEXED = 24;
 
-  /** Positive; 0 marks a free place. */
-  private int[] tokens = NO_TOKENS;
-
-  private long[] tallies = NO_TALLIES;
+  private int[] tokens;
+  private long[] tallies;
   private int distinct;
-  private Sums sums = Sums.NONE;
+  private Int2IntOpenHashMap positions;
 
-  /**
-   * What the factors need of a bag.
-   *
-   * @param total of all weights, as a score
-   * @param distinct of each token's mean weight, as a score
-   * @param common the part of {@code distinct} that is from odd tokens, which many entities have
-   */
-  public record Sums(long total, long distinct, long common) {
-    static final Sums NONE = new Sums(0, 0, 0);
-
-    /** The weight of all mentions of a token but its first. */
-    public long repeated() {
-      return total - distinct;
-    }
+  Bag(int capacity) {
+    tokens = new int[capacity];
+    tallies = new long[capacity];
   }
 
-  public Bag() {}
-
-  /** The bag of one mention. Each entry is a token in the high half and its weight in the low. */
-  Bag(long[] entries, int count) {
-    resize(count);
-    for (int i = 0; i < count; i++) {
-      int token = (int) (entries[i] >> 32);
-      if (tokens[find(token)] == 0) {
-        put(token, tally(1, (int) entries[i]));
-      }
-    }
-    sums = new Bag().sumsWith(this, 1);
-  }
-
-  public Sums sums() {
-    return sums;
-  }
-
-  public boolean isEmpty() {
-    return distinct == 0;
-  }
-
-  /** The sums if the other's tokens were added (sign 1) or taken away (sign -1). */
-  public Sums sumsWith(Bag other, int sign) {
-    if (other.distinct == 0) {
-      return sums;
-    }
-    long total = sums.total;
-    long means = sums.distinct;
-    long common = sums.common;
-    for (int i = 0; i < other.tokens.length; i++) {
-      int token = other.tokens[i];
-      if (token != 0) {
-        long before = tallies[find(token)];
-        long after = before + sign * other.tallies[i];
-        total += (sum(after) - sum(before)) * Value.UNIT;
-        means += mean(after) - mean(before);
-        common += (token & 1) * (mean(after) - mean(before));
-      }
-    }
-    return new Sums(total, means, common);
-  }
-
-  /** Adds the other's tokens (sign 1) or takes them away (sign -1). */
-  public void add(Bag other, int sign) {
-    sums = sumsWith(other, sign);
-    if (sign > 0 && 3L * (distinct + other.distinct) > 2L * tokens.length) {
-      resize(distinct + other.distinct);
-    }
-    for (int i = 0; i < other.tokens.length; i++) {
-      if (other.tokens[i] != 0) {
-        put(other.tokens[i], sign * other.tallies[i]);
-      }
-    }
-    if (8L * distinct + 16 < tokens.length) {
-      resize(distinct);
-    }
-  }
-
-  /** Of one mention: its tokens, the heaviest first. */
-  int[] heaviestFirst() {
-    long[] ranked = new long[distinct];
-    int count = 0;
-    for (int i = 0; i < tokens.length; i++) {
-      if (tokens[i] != 0) {
-        ranked[count++] = -sum(tallies[i]) << 32 | tokens[i];
-      }
-    }
-    Arrays.sort(ranked);
-    int[] result = new int[count];
-    Arrays.setAll(result, i -> (int) ranked[i]);
-    return result;
-  }
-
-  /** Equal bags write equal bytes: the tokens in order, each as the step from the last. */
-  public void writeTo(ByteWriter out, boolean single) {
-    int[] sorted = new int[distinct];
-    int count = 0;
-    for (int token : tokens) {
-      if (token != 0) {
-        sorted[count++] = token;
-      }
-    }
-    Arrays.sort(sorted);
-    out.varint(distinct);
-    int last = 0;
-    for (int token : sorted) {
-      long tally = tallies[find(token)];
-      out.varint(token - last).varint(sum(tally));
-      if (!single) {
-        out.varint(tally >>> SUM_BITS);
-      }
-      last = token;
-    }
-  }
-
-  public static Bag read(ByteReader in, boolean single) {
-    Bag bag = new Bag();
-    int count = in.count();
-    int token = 0;
-    for (int i = 0; i < count; i++) {
-      if (3L * (i + 1) > 2L * bag.tokens.length) {
-        // In steps, so that a corrupt count runs out of bytes before it runs out of memory.
-        bag.resize(Math.min(count, 64 + 16 * i));
-      }
-      token += in.count();
-      long sum = in.varint();
-      bag.put(token, tally(single ? 1 : in.varint(), sum));
-    }
-    bag.sums = new Bag().sumsWith(bag, 1);
-    return bag;
-  }
-
-  private static long tally(long count, long sum) {
+  static long tally(long count, long sum) {
     return count << SUM_BITS | sum;
   }
 
-  private static long sum(long tally) {
-    return tally & (1L << SUM_BITS) - 1;
+  static long count(long tally) {
+    return tally >>> SUM_BITS;
   }
 
-  private static long mean(long tally) {
-    long count = tally >>> SUM_BITS;
-    return count <= 1 ? sum(tally) * Value.UNIT : sum(tally) * Value.UNIT / count;
+  static long sum(long tally) {
+    return tally & ((1L << SUM_BITS) - 1);
   }
 
-  /** The token's place, or the free one where it would go. */
-  private int find(int token) {
-    int mask = tokens.length - 1;
-    int at = HashCommon.mix(token) & mask;
-    while (tokens[at] != token && tokens[at] != 0) {
-      at = at + 1 & mask;
+  int distinct() {
+    return distinct;
+  }
+
+  int tokenAt(int position) {
+    return tokens[position];
+  }
+
+  long tallyAt(int position) {
+    return tallies[position];
+  }
+
+  /** Zero if no mention holds the token. */
+  long tallyOf(int token) {
+    int position = find(token);
+    return position < 0 ? 0 : tallies[position];
+  }
+
+  /** Adds to a token's tally, or takes from it. Returns what it was. */
+  long add(int token, long change) {
+    int position = find(token);
+    if (position < 0) {
+      append(token, change);
+      return 0;
     }
-    return at;
-  }
-
-  private void put(int token, long change) {
-    int at = find(token);
-    distinct += tokens[at] == 0 ? 1 : 0;
-    tokens[at] = token;
-    tallies[at] += change;
-    if (tallies[at] == 0) {
-      free(at);
-    }
-  }
-
-  /** Puts the tokens that follow back in, since the gap would hide them. */
-  private void free(int at) {
-    int mask = tokens.length - 1;
-    tokens[at] = 0;
-    distinct--;
-    for (int next = at + 1 & mask; tokens[next] != 0; next = next + 1 & mask) {
-      int token = tokens[next];
-      long tally = tallies[next];
-      tokens[next] = 0;
-      tallies[next] = 0;
-      int to = find(token);
-      tokens[to] = token;
-      tallies[to] = tally;
-    }
-  }
-
-  private void resize(int expected) {
-    int[] oldTokens = tokens;
-    long[] oldTallies = tallies;
-    tokens = new int[HashCommon.arraySize(expected, 0.66f)];
-    tallies = new long[tokens.length];
-    distinct = 0;
-    for (int i = 0; i < oldTokens.length; i++) {
-      if (oldTokens[i] != 0) {
-        put(oldTokens[i], oldTallies[i]);
+    long before = tallies[position];
+    tallies[position] += change;
+    if (tallies[position] == 0) {
+      distinct--;
+      tokens[position] = tokens[distinct];
+      tallies[position] = tallies[distinct];
+      if (positions != null) {
+        positions.put(tokens[position], position);
+        positions.remove(token);
       }
     }
+    return before;
+  }
+
+  /** Equal bags write equal bytes: the tokens in order, each as the step from the last. */
+  void writeTo(ByteWriter out, boolean single) {
+    long[] order = new long[distinct];
+    for (int i = 0; i < distinct; i++) {
+      order[i] = (long) tokens[i] << 32 | i;
+    }
+    Arrays.sort(order);
+    out.varint(distinct);
+    int last = 0;
+    for (long entry : order) {
+      int position = (int) entry;
+      out.varint(tokens[position] - last).varint(sum(tallies[position]));
+      if (!single) {
+        out.varint(count(tallies[position]));
+      }
+      last = tokens[position];
+    }
+  }
+
+  static Bag read(ByteReader in, boolean single) {
+    int count = in.count();
+    // A corrupt count runs out of bytes before it runs out of memory.
+    Bag bag = new Bag(Math.min(count, 1 << 12));
+    int token = 0;
+    for (int i = 0; i < count; i++) {
+      token += in.count();
+      long sum = in.varint();
+      bag.append(token, tally(single ? 1 : in.varint(), sum));
+    }
+    return bag;
+  }
+
+  private int find(int token) {
+    if (positions == null && distinct > MOST_UNINDEXED) {
+      positions = new Int2IntOpenHashMap(distinct, 0.5f);
+      positions.defaultReturnValue(-1);
+      for (int i = 0; i < distinct; i++) {
+        positions.put(tokens[i], i);
+      }
+    }
+    if (positions != null) {
+      return positions.get(token);
+    }
+    for (int i = 0; i < distinct; i++) {
+      if (tokens[i] == token) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private void append(int token, long tally) {
+    if (distinct == tokens.length) {
+      tokens = Arrays.copyOf(tokens, Math.max(16, 2 * distinct));
+      tallies = Arrays.copyOf(tallies, tokens.length);
+    }
+    if (positions != null) {
+      positions.put(token, distinct);
+    }
+    tokens[distinct] = token;
+    tallies[distinct++] = tally;
   }
 }

@@ -21,7 +21,7 @@ final class Codes {
         && a.regionMatches(6, b, 4, 2)) {
       return new Link(Relation.TYPO, evidence);
     }
-    return slips(a.substring(0, length), b.substring(0, length), length / 3, evidence);
+    return slips(a.substring(0, length), b.substring(0, length), length / 2 - 2, evidence);
   }
 
   static Link compareIdentifiers(Value value, Value leader) {

@@ -4,16 +4,18 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /**
- * What was learned about one key. All are in nats.
+ * What was learned about one key. Weights are in nats.
  *
  * @param number from 1, or 0 for a key that the fit did not see
  * @param unlisted the rarity of a value that is too rare to be listed
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
- * @param miss minus the log of how often it is not
+ * @param miss the cost of its not being there
+ * @param trust from 0, for what belongs to the filing and not the entity, such as its date, to 1
  * @param given by another field's number: the most that this field can add once that one agrees. A
  *     city adds nothing to a postcode
  */
-public record FieldWeights(int number, double unlisted, double hit, double miss, double[] given) {
+public record FieldWeights(
+    int number, double unlisted, double hit, double miss, double trust, double[] given) {
   /** The most that this field adds to another. */
   double given(FieldWeights other) {
     return other.number < given.length ? given[other.number] : Double.MAX_VALUE;
@@ -21,25 +23,27 @@ public record FieldWeights(int number, double unlisted, double hit, double miss,
 
   void writeTo(ByteWriter out) {
     out.varint(number).varint(given.length);
-    for (double nats : new double[] {unlisted, hit, miss}) {
-      out.fixed64(Double.doubleToLongBits(nats));
-    }
-    for (double nats : given) {
-      out.fixed64(Double.doubleToLongBits(nats));
-    }
+    write(out, unlisted, hit, miss, trust);
+    write(out, given);
   }
 
   static FieldWeights read(ByteReader in) {
     int number = in.count();
     double[] given = new double[in.count()];
-    FieldWeights weights = new FieldWeights(number, nats(in), nats(in), nats(in), given);
+    FieldWeights weights = new FieldWeights(number, next(in), next(in), next(in), next(in), given);
     for (int i = 0; i < given.length; i++) {
-      given[i] = nats(in);
+      given[i] = next(in);
     }
     return weights;
   }
 
-  private static double nats(ByteReader in) {
+  private static void write(ByteWriter out, double... values) {
+    for (double value : values) {
+      out.fixed64(Double.doubleToLongBits(value));
+    }
+  }
+
+  private static double next(ByteReader in) {
     return Double.longBitsToDouble(in.fixed64());
   }
 }

@@ -13,7 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * @param birthDate or null
  * @param identifier or null
  */
-public record Keys(Weights weights, Value name, Value birthDate, Value identifier, Bag values) {
+public record Keys(
+    Weights weights, Value name, Value birthDate, Value identifier, Circumstances circumstances) {
   private static final int TOKENS = 4;
   private static final int TOKENS_WITHOUT_CLAN = 1;
 
@@ -22,7 +23,7 @@ public record Keys(Weights weights, Value name, Value birthDate, Value identifie
 
   /** Alike for either order of a person's names, with or without middle names. */
   public long nameKey() {
-    long sounds = 0;
+    long sounds;
     if (weights.person()) {
       sounds = Hashes.of(0, sound(name.first())) + Hashes.of(0, sound(name.last()));
     } else {
@@ -35,7 +36,7 @@ public record Keys(Weights weights, Value name, Value birthDate, Value identifie
     if (birthDate != null) {
       return Hashes.of(month());
     }
-    int[] tokens = values.heaviestFirst();
+    int[] tokens = circumstances.heaviest(1);
     return identifier != null
         ? Hashes.of(identifier.first())
         : Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
@@ -56,14 +57,14 @@ public record Keys(Weights weights, Value name, Value birthDate, Value identifie
     if (identifier != null) {
       keys.add(key(3, Hashes.of(identifier.first()), 0));
     }
-    int[] tokens = values.heaviestFirst();
+    int[] tokens = circumstances.heaviest(TOKENS);
     if (birthDate != null) {
       keys.add(key(4, Hashes.of(month()), clan));
-      boolean rare = isRare((double) birthDate.weight / Value.PER_NAT);
+      boolean rare = isRare(birthDate.nats());
       keys.add(key(4, Hashes.of(birthDate.first()), rare ? 0 : other));
     }
-    for (int i = 0; i < Math.min(TOKENS, tokens.length); i++) {
-      boolean common = tokens[i] % 2 == 1;
+    for (int i = 0; i < tokens.length; i++) {
+      boolean common = Token.isCommon(tokens[i]);
       keys.add(key(5, tokens[i], common ? clan : 0));
       if (common && i < TOKENS_WITHOUT_CLAN) {
         keys.add(key(5, tokens[i], other));

@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.Model;
 
 /**
  * What it costs an entity to hold differing values of one trait. Each array is by {@link Relation}.
@@ -12,30 +13,51 @@ import coref.model.ByteWriter;
  *     long)}
  */
 public record Noise(Trait trait, boolean person, long[] first, long[] again, long[] rivalry) {
-  private static final double RIVAL = 4;
+  /** A value with this share of the mentions is no accident. */
+  private static final double NO_ACCIDENT = 0.25;
+
   private static final double PROOF = 2;
 
   Link compare(Value value, Value leader) {
     return trait.compare(value, leader, person);
   }
 
+  /** What a value's first mention earns. */
   long score(Link link) {
-    return (long) link.evidence() * Value.UNIT - first[link.relation().ordinal()];
+    return (long) link.evidence() * Value.UNIT
+        - first[link.relation().ordinal()]
+        - again[link.inherited().ordinal()];
+  }
+
+  /** What all mentions of a value earn. The link is null for the commonest value. */
+  long term(Value value, Link link, long count) {
+    if (count == 0) {
+      return 0;
+    }
+    long repeats = (count - 1) * value.weight * Value.UNIT + proof(count);
+    return link == null
+        ? repeats
+        : repeats + score(link) - (count - 1) * again[link.worst().ordinal()];
   }
 
   /**
-   * A large entity may repeat a typo, but not in a quarter of its mentions. A former name may be
-   * that common; its cost grows only as fast as what two neighbours come to share.
+   * A large entity may repeat a typo, but not in a quarter of its mentions. The cost grows with the
+   * root of the count, as do the values that two relatives come to share.
    */
   long rivalry(Relation relation, long count, long mentions) {
-    double repeats = (Math.sqrt((double) count) - 1) * Math.min(1, RIVAL * count / mentions);
-    return Math.round(repeats * rivalry[relation.ordinal()]);
+    double share = Math.min(1, count / (NO_ACCIDENT * mentions));
+    return Math.round(rivalry[relation.ordinal()] * (Math.sqrt((double) count) - 1) * share);
   }
 
-  long proof(long count) {
-    return trait == Trait.IDENTIFIER && count > 1
-        ? Math.round(1024 * PROOF * (count * StrictMath.log(count) - count + 1))
-        : 0;
+  /**
+   * An identifier that both sides of a merge repeat is no typo. This makes the merge gain more as
+   * they grow, so that it can pay for the rivalry of a former name.
+   */
+  private long proof(long count) {
+    if (trait != Trait.IDENTIFIER || count == 1) {
+      return 0;
+    }
+    return Math.round(Model.NAT * PROOF * (count * StrictMath.log((double) count) - count + 1));
   }
 
   void writeTo(ByteWriter out) {

@@ -3,7 +3,6 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.factors.Ballot.Entry;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -18,12 +17,13 @@ import java.util.function.Consumer;
 public final class Slot {
   private final Noise noise;
   private final Ballot ballot = new Ballot();
-  private Entry[] leaders = {};
+  private Leaders leaders = Leaders.NONE;
 
-  /** The sum of {@link #term} over the values: the score, but for the leaders' rivalry. */
+  /** The sum of the values' terms: the score, but for the leaders' rivalry. */
   private long terms;
 
   private long score;
+  private long dissent;
 
   public Slot(Noise noise) {
     this.noise = noise;
@@ -31,7 +31,7 @@ public final class Slot {
 
   public Slot(Noise noise, Value value) {
     this(noise);
-    leaders = new Entry[] {ballot.add(value, 1)};
+    leaders = Leaders.of(ballot.add(value, 1));
   }
 
   public boolean isEmpty() {
@@ -43,9 +43,9 @@ public final class Slot {
     return ballot.total();
   }
 
-  /** The commonest value. */
+  /** The commonest value; null if none is common. */
   public Value leader() {
-    return leaders[0].value;
+    return leaders.first();
   }
 
   /** How many mentions give a value that is no mere slip or part of a commoner one. */
@@ -64,8 +64,16 @@ public final class Slot {
     return score;
   }
 
+  /** How many mentions give a value that rivals the commonest. */
+  public long dissent() {
+    return dissent;
+  }
+
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(Slot other, int sign) {
+    if (ballot.distinct() == 1 && other.ballot.distinct() == 1 && leader().equals(other.leader())) {
+      return noise.term(leader(), null, mentions() + sign * other.mentions());
+    }
     return change(other, sign, false);
   }
 
@@ -80,35 +88,26 @@ public final class Slot {
     for (int i = 0; i < touched.length; i++) {
       touched[i] = ballot.add(other.ballot.get(i).value, sign * other.ballot.get(i).count);
     }
-    Entry[] ranked = ballot.leaders();
-    long newTerms = 0;
-    long rivalry = 0;
-    if (Arrays.equals(ranked, leaders)) {
-      newTerms = terms;
-      for (int i = 0; i < touched.length; i++) {
-        Entry entry = touched[i];
-        long before = entry.count - sign * other.ballot.get(i).count;
-        if (before == 0) {
-          entry.link = link(entry, ranked);
-        }
-        newTerms += term(entry, entry.link, entry.count) - term(entry, entry.link, before);
-      }
-      rivalry = rivalry();
-    } else {
-      for (int i = 0; i < ballot.distinct(); i++) {
-        Entry entry = ballot.get(i);
-        Link link = entry.count == 0 ? null : link(entry, ranked);
-        newTerms += term(entry, link, entry.count);
-        for (Entry leader : ranked) {
-          rivalry += leader == entry ? rivalry(entry, link) : 0;
-        }
-        entry.link = keep ? link : entry.link;
-      }
+    Leaders after = leaders.after(ballot.leaders(), noise);
+    // Under other leaders, any value may be explained differently, so all are summed anew.
+    boolean anew = after != leaders;
+    long newTerms = anew ? 0 : terms;
+    long newDissent = anew ? 0 : dissent;
+    for (int i = 0; i < (anew ? ballot.distinct() : touched.length); i++) {
+      Entry entry = anew ? ballot.get(i) : touched[i];
+      long before = anew ? 0 : entry.count - sign * other.ballot.get(i).count;
+      Link link = before > 0 || entry.count == 0 ? entry.link : after.explain(entry, noise);
+      newTerms +=
+          noise.term(entry.value, link, entry.count) - noise.term(entry.value, link, before);
+      newDissent += Link.dissents(link) ? entry.count - before : 0;
+      entry.link = keep ? link : entry.link;
     }
+    long newScore = newTerms - after.rivalry(ballot.total(), noise);
     if (keep) {
-      leaders = ranked;
+      leaders = after;
       terms = newTerms;
-      score = newTerms - rivalry;
+      dissent = newDissent;
+      score = newScore;
     }
     for (int i = 0; i < touched.length; i++) {
       if (!keep) {
@@ -116,57 +115,7 @@ public final class Slot {
       }
       ballot.dropIfEmpty(touched[i]);
     }
-    return newTerms - rivalry;
-  }
-
-  /** The best link to a leader that outranks the entry; null for the first leader. */
-  private Link link(Entry entry, Entry[] ranked) {
-    if (ranked.length > 0 && ranked[0] == entry) {
-      return null;
-    }
-    Link best = null;
-    for (int i = 0; i < ranked.length && ranked[i] != entry; i++) {
-      Link link = noise.compare(entry.value, ranked[i].value);
-      if ((best == null || noise.score(link) > noise.score(best))
-          && !(link.relation() == Relation.REFINEMENT && isTaken(ranked[i], entry, ranked))) {
-        best = link;
-      }
-    }
-    return best == null ? Link.CONFLICT : best;
-  }
-
-  /** "J. Smith" may turn out to be John or Jane, but not both. */
-  private boolean isTaken(Entry vague, Entry entry, Entry[] ranked) {
-    for (int i = 0; i < ranked.length && ranked[i] != entry; i++) {
-      if (ranked[i] != vague
-          && noise.compare(entry.value, ranked[i].value).relation().isRivalry()
-          && !noise.compare(ranked[i].value, vague.value).relation().isNoise()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private long term(Entry entry, Link link, long count) {
-    if (count == 0) {
-      return 0;
-    }
-    long repeats = (count - 1) * entry.value.weight * Value.UNIT + noise.proof(count);
-    return link == null
-        ? repeats
-        : repeats + noise.score(link) - (count - 1) * noise.again()[link.relation().ordinal()];
-  }
-
-  private long rivalry() {
-    long sum = 0;
-    for (Entry leader : leaders) {
-      sum += rivalry(leader, leader.link);
-    }
-    return sum;
-  }
-
-  private long rivalry(Entry leader, Link link) {
-    return link == null ? 0 : noise.rivalry(link.relation(), leader.count, ballot.total());
+    return newScore;
   }
 
   /** Tells how each value but the commonest is explained. */
@@ -199,10 +148,11 @@ public final class Slot {
     for (int left = in.count(); left > 0; left--) {
       Entry entry = slot.ballot.add(Value.read(in), in.varint());
       entry.link = Link.read(in);
-      slot.terms += slot.term(entry, entry.link, entry.count);
+      slot.terms += noise.term(entry.value, entry.link, entry.count);
+      slot.dissent += Link.dissents(entry.link) ? entry.count : 0;
     }
-    slot.leaders = slot.ballot.leaders();
-    slot.score = slot.terms - slot.rivalry();
+    slot.leaders = Leaders.of(slot.ballot.leaders());
+    slot.score = slot.terms - slot.leaders.rivalry(slot.mentions(), noise);
     return slot;
   }
 }

@@ -11,6 +11,7 @@ public final class TraitValues {
   private static final double SUREST = 4;
 
   private static final double INITIAL = 3;
+  private static final double LONGNAME = 0.15;
 
   private TraitValues() {}
 
@@ -47,7 +48,8 @@ public final class TraitValues {
     for (String word : words) {
       sum += word(word, weights);
     }
-    return Math.min(sum, weights.unique() + SUREST);
+    return Math.min(
+        sum, weights.unique() + SUREST + LONGNAME * Math.max(0, sum - weights.unique() - SUREST));
   }
 
   static double word(String word, Weights weights) {

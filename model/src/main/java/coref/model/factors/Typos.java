@@ -9,7 +9,7 @@ final class Typos {
    * distances fill a table for each pair; with so small a limit, trying each slip is much faster.
    */
   static int between(String a, String b, int most) {
-    return Math.abs(a.length() - b.length()) > most ? most + 1 : between(a, 0, b, 0, most);
+    return between(a, 0, b, 0, most);
   }
 
   private static int between(String a, int i, String b, int j, int most) {
@@ -25,15 +25,25 @@ final class Typos {
     if (most == 0 || Math.abs(restOfA - restOfB) > most) {
       return most + 1;
     }
+    if (most == 1) {
+      boolean swapped = restOfA == restOfB && isSwap(a, i, b, j);
+      int skipA = swapped ? 2 : restOfA >= restOfB ? 1 : 0;
+      int skipB = swapped ? 2 : restOfB >= restOfA ? 1 : 0;
+      return a.regionMatches(i + skipA, b, j + skipB, restOfA - skipA) ? 1 : 2;
+    }
     int rest = between(a, i + 1, b, j + 1, most - 1);
     rest = Math.min(rest, between(a, i + 1, b, j, most - 1));
     rest = Math.min(rest, between(a, i, b, j + 1, most - 1));
-    if (restOfA > 1
-        && restOfB > 1
-        && a.charAt(i) == b.charAt(j + 1)
-        && a.charAt(i + 1) == b.charAt(j)) {
+    if (isSwap(a, i, b, j)) {
       rest = Math.min(rest, between(a, i + 2, b, j + 2, most - 1));
     }
     return 1 + rest;
+  }
+
+  private static boolean isSwap(String a, int i, String b, int j) {
+    return i + 1 < a.length()
+        && j + 1 < b.length()
+        && a.charAt(i) == b.charAt(j + 1)
+        && a.charAt(i + 1) == b.charAt(j);
   }
 }

@@ -2,9 +2,10 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.Hashes;
 import coref.model.Model;
 import coref.model.features.Name;
-import java.util.Arrays;
+import coref.model.features.Nicknames;
 import java.util.Objects;
 
 /**
@@ -28,20 +29,24 @@ public final class Value implements Comparable<Value> {
   /** Of a company's name: whether a legal form came with it. */
   final boolean complete;
 
-  private final int hash;
+  /** So long that two values with the same are taken to be equal. */
+  private final long fingerprint;
+
+  /** By word, once it has been asked for. */
+  private int[] letters;
 
   Value(String[] words, int[] weights, boolean complete) {
     this.complete = complete;
     this.words = words;
     this.weights = weights;
     int sum = 0;
-    int code = 0;
+    long code = complete ? 1 : 0;
     for (int i = 0; i < words.length; i++) {
       sum += weights[i];
-      code = code * 1_000_003 + words[i].hashCode();
+      code = Hashes.of(code, Hashes.of(words[i]));
     }
     this.weight = sum;
-    this.hash = code;
+    this.fingerprint = code;
   }
 
   Value(String code, int weight) {
@@ -52,12 +57,31 @@ public final class Value implements Comparable<Value> {
     return (int) Math.round(nats * PER_NAT);
   }
 
+  public double nats() {
+    return (double) weight / PER_NAT;
+  }
+
   String first() {
     return words[0];
   }
 
   String last() {
     return words[words.length - 1];
+  }
+
+  /** A bit for each letter of a word, and the sign bit if it is among the nicknames. */
+  int letters(int word) {
+    if (letters == null) {
+      letters = new int[words.length];
+    }
+    if (letters[word] == 0) {
+      int bits = Nicknames.isKnown(words[word]) ? Integer.MIN_VALUE : 0;
+      for (int i = 0; i < words[word].length(); i++) {
+        bits |= 1 << (words[word].charAt(i) % 31);
+      }
+      letters[word] = bits;
+    }
+    return letters[word];
   }
 
   /** The weight of the words whose bits are not set. */
@@ -106,15 +130,12 @@ public final class Value implements Comparable<Value> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Value value
-        && hash == value.hash
-        && complete == value.complete
-        && Arrays.equals(words, value.words);
+    return other instanceof Value value && fingerprint == value.fingerprint;
   }
 
   @Override
   public int hashCode() {
-    return hash;
+    return (int) fingerprint;
   }
 
   @Override

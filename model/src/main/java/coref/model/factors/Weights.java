@@ -14,17 +14,41 @@ import java.util.TreeMap;
  * All that was learned about one type of mention.
  *
  * @param strangers the log of the number of entities, as a score
- * @param prior the odds against two mentions being one entity, as a score
+ * @param against the odds against two mentions being one entity, as a score
  * @param noise by {@link Trait}
  * @param rarities minus the log of the share of entities that have a value
  */
 public record Weights(
     boolean person,
     long strangers,
-    long prior,
+    long against,
     List<Noise> noise,
     Rarities rarities,
     Map<String, FieldWeights> fields) {
+
+  /** The {@link #ambiguity} of a name that many entities have. */
+  static final int FULLY_AMBIGUOUS = 16;
+
+  private static final double BIG = 3;
+  private static final double SAFE = 3.5;
+
+  /**
+   * The prior's term for an entity of so many mentions: the odds against each but the first.
+   *
+   * <p>Where few mentions stand alone, those odds are lower than the number of entities suggests.
+   * But that speaks only for a stray mention joining an entity, and not for two entities merging.
+   * So an entity earns a bonus as it grows to a few mentions, and a merge of two forfeits one.
+   */
+  public long prior(long mentions) {
+    double bonus = BIG * Math.max(0, strangers - against);
+    return -(mentions - 1) * against + (long) (bonus * (mentions - 1) / (mentions + 4));
+  }
+
+  /** From 0, for a name that is surely one entity's, to {@link #FULLY_AMBIGUOUS}. */
+  public int ambiguity(Value name) {
+    double share = (unique() + SAFE - name.nats()) / 2;
+    return (int) (FULLY_AMBIGUOUS * Math.max(0, Math.min(1, share)));
+  }
 
   /** In nats: the rarity of a value that one entity alone has. */
   public double unique() {
@@ -38,11 +62,11 @@ public record Weights(
   /** A key that the fit never saw is evidence, but never enough by itself. */
   FieldWeights field(String key) {
     FieldWeights field = fields.get(key);
-    return field != null ? field : new FieldWeights(0, unique() / 2, 1, 0, new double[0]);
+    return field != null ? field : new FieldWeights(0, unique() / 2, 1, 0, 1, new double[0]);
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(strangers).signed(prior);
+    out.varint(strangers).signed(against);
     noise.forEach(costs -> costs.writeTo(out));
     rarities.writeTo(out);
     out.varint(fields.size());
@@ -51,7 +75,7 @@ public record Weights(
 
   public static Weights read(ByteReader in, boolean person) {
     long strangers = in.varint();
-    long prior = in.signed();
+    long against = in.signed();
     List<Noise> noise = new ArrayList<>();
     Trait.ALL.forEach(trait -> noise.add(Noise.read(trait, person, in)));
     Rarities rarities = Rarities.read(in);
@@ -59,6 +83,6 @@ public record Weights(
     for (int left = in.count(); left > 0; left--) {
       fields.put(in.string(), FieldWeights.read(in));
     }
-    return new Weights(person, strangers, prior, noise, rarities, fields);
+    return new Weights(person, strangers, against, noise, rarities, fields);
   }
 }

@@ -92,7 +92,13 @@ public record Field(String key, Shape shape, long[] tokens) {
 
   private static List<String> wholeAndWords(List<String> words) {
     List<String> parts = new ArrayList<>(words);
-    parts.add(String.join("", words));
+    String whole = String.join("", words);
+    parts.add(whole);
+    if (words.size() == 1 && whole.length() >= 6) {
+      // A typo leaves one half intact.
+      parts.add(whole.substring(0, whole.length() / 2) + "-");
+      parts.add("-" + whole.substring(whole.length() / 2));
+    }
     return parts;
   }
 

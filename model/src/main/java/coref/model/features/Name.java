@@ -5,6 +5,7 @@ import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -18,6 +19,7 @@ public record Name(List<String> words, String qualifier, String gender) {
   /** More words than this are ignored. */
   public static final int MOST_WORDS = 24;
 
+  private static final Pattern CAPITALS_FIRST = Pattern.compile("\\p{Lu}{3,} \\p{Lu}\\p{Ll}");
   private static final Map<String, String> TITLES = WordList.labelled("titles.txt");
   private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
   private static final Map<String, String> FILLERS = WordList.labelled("fillers.txt");
@@ -38,8 +40,8 @@ public record Name(List<String> words, String qualifier, String gender) {
   }
 
   /** The word that relatives, or the companies of a group, have in common. */
-  public String clan(Mention.Type type) {
-    return words.get(type == Mention.Type.PERSON ? words.size() - 1 : 0);
+  public String clan(boolean person) {
+    return words.get(person ? words.size() - 1 : 0);
   }
 
   static Name ofPerson(String text) {
@@ -72,8 +74,19 @@ public record Name(List<String> words, String qualifier, String gender) {
     // "Smith, John" is turned round; "John Smith, 2nd Earl of Kent" is not.
     boolean turned =
         comma >= 0 && Words.of(text.substring(comma + 1), 5).size() < 5 && !Words.hasDigit(text);
-    String ordered = turned ? text.substring(comma + 1) + " " + text.substring(0, comma) : text;
-    return Words.of(ordered, MOST_WORDS);
+    if (turned) {
+      return Words.of(text.substring(comma + 1) + " " + text.substring(0, comma), MOST_WORDS);
+    }
+    List<String> words = Words.of(text, MOST_WORDS);
+    // So are "SMITH John" and "Smith J.".
+    if (words.size() > 1
+        && words.get(0).length() > 1
+        && !TITLES.containsKey(words.get(0))
+        && (words.get(words.size() - 1).length() == 1
+            || CAPITALS_FIRST.matcher(text).lookingAt())) {
+      words.add(words.remove(0));
+    }
+    return words;
   }
 
   static Name ofCompany(String text) {

@@ -22,6 +22,10 @@ public final class Nicknames {
 
   private Nicknames() {}
 
+  public static boolean isKnown(String name) {
+    return OTHERS.containsKey(name);
+  }
+
   public static boolean related(String one, String other) {
     Set<String> others = OTHERS.get(one);
     return others != null && others.contains(other);
@@ -29,8 +33,12 @@ public final class Nicknames {
 
   /** Whether a name has a related one with this initial, as Robert has Bob. */
   public static boolean mayBeginWith(String name, char initial) {
-    return OTHERS.getOrDefault(name, Set.of()).stream()
-        .anyMatch(other -> other.charAt(0) == initial);
+    for (String other : OTHERS.getOrDefault(name, Set.of())) {
+      if (other.charAt(0) == initial) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A formal name that this may be short for, or else itself. */

@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * the same wherever this runs.
  */
 final class Scripts {
-  private static final Map<Integer, String> SPELLINGS = new ConcurrentHashMap<>();
+  private static final Map<Integer, String> SPELLINGS =
+      // ICU would spell these as at the start of a word, and they are mostly elsewhere.
+      new ConcurrentHashMap<>(Map.of((int) 'е', "e", (int) 'ё', "e", (int) 'ة', "a"));
   private static final int FIRST_NON_LATIN = 0x370;
 
   private Scripts() {}

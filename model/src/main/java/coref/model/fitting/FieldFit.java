@@ -21,6 +21,10 @@ final class FieldFit {
 
   private static final double STEADY = 0.5;
   private static final double MOST_MISS = 4;
+  private static final double MISS = 0.8;
+
+  /** A field that is less steady than this counts for less. */
+  private static final double TRUSTED = 0.4;
 
   private final Census census;
   private final Map<String, Integer> numbers = new HashMap<>();
@@ -62,7 +66,8 @@ final class FieldFit {
         number,
         census.unlisted().get(key),
         -StrictMath.log(steady),
-        Math.min(MOST_MISS, -StrictMath.log(1 - steady)),
+        MISS * Math.min(MOST_MISS, -StrictMath.log(1 - steady)),
+        Math.min(1, steady / TRUSTED),
         given);
   }
 

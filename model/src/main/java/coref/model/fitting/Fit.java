@@ -77,35 +77,7 @@ public final class Fit {
     Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples);
     Weights rarities = new Weights(person, strangers, prior, List.of(), census.rarities(), fields);
     Namesakes.list(entities, population, rarities);
-    List<Noise> noise =
-        NoiseFit.estimate(
-            examples,
-            Lookalikes.strictness(observations, type, rarities),
-            Math.max(
-                0,
-                1
-                    - 4.0
-                        * observations.stream()
-                            .filter(
-                                o ->
-                                    o.features().birthDate() != null
-                                        || o.features().identifier() != null)
-                            .count()
-                        / (observations.size() + 1)),
-            Math.max(
-                rarities.unique(),
-                observations.stream()
-                        .limit(2000)
-                        .mapToLong(
-                            o ->
-                                coref.model.factors.FieldTokens.of(o.features().fields(), rarities)
-                                    .values()
-                                    .sums()
-                                    .total())
-                        .average()
-                        .orElse(0)
-                    / 1024),
-            rarities);
+    List<Noise> noise = new NoiseFit(observations, rarities).estimate(examples);
     return new Weights(person, strangers, prior, noise, census.rarities(), fields);
   }
 

@@ -1,8 +1,6 @@
 package coref.model.fitting;
 
 import coref.model.Hashes;
-import coref.model.Mention;
-import coref.model.factors.Relation;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
@@ -12,56 +10,115 @@ import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
- * Measures how often two mentions of one clan that share a rare value are relatives, and not one
- * entity. Noise spoils a name or a date; relatives differ in both. It needs no partition, so a
- * search that has merged the households cannot hide them.
+ * What it means when two mentions of one clan share a rare value, and yet conflict. In a register
+ * they are a household or a group of companies; in a noisy list they are one entity. Noise spoils a
+ * name or a date, and relatives differ in both, so the sample can tell which. It takes no
+ * partition, so a search that has merged the households cannot hide them.
+ *
+ * @param strictness from 0, if such a conflict is mere noise, to 1, if it marks a relative
+ * @param identifying from 0, if identifiers differ from filing to filing, to 1
  */
-final class Lookalikes {
-  /** At this share of relatives, conflicts cost half of the most that they can. */
-  private static final double HALF = 0.02;
+record Lookalikes(double strictness, double identifying) {
+  /** At this share of relatives, strictness is a half. */
+  private static final double RELATIVES = 0.02;
+
+  /** At this share of conflicts between mentions of one name, identifiers count half. */
+  private static final double UNSTEADY = 0.4;
 
   private static final double IMAGINED = 20;
+  private static final double RARE = 0.75;
+  private static final double PLAIN = 0.6;
 
-  private Lookalikes() {}
+  /** How often something held, among pairs. */
+  private static final class Rate {
+    double pairs;
+    double held;
 
-  /** From 0, if a conflict among look-alikes is mere noise, to 1, if it marks a relative. */
-  static double strictness(List<Observation> observations, Mention.Type type, Weights weights) {
-    double relatives = IMAGINED * HALF;
-    double pairs = IMAGINED;
+    void count(boolean holds) {
+      pairs++;
+      held += holds ? 1 : 0;
+    }
+
+    double value(double assumed) {
+      return (held + IMAGINED * assumed) / (pairs + IMAGINED);
+    }
+  }
+
+  static Lookalikes of(List<Observation> sample, Weights weights) {
+
+    Rate relatives = new Rate();
+    Rate identifiers = new Rate();
+    forEachPair(
+        sample,
+        weights,
+        one -> one.birthDate() != null,
+        (one, other) ->
+            relatives.count(
+                differ(Trait.BIRTH_DATE, one, other, weights)
+                    && differ(Trait.NAME, one, other, weights)));
+    forEachPair(
+        sample,
+        weights,
+        one -> one.identifier() != null,
+        (one, other) -> {
+          boolean conflict = differ(Trait.IDENTIFIER, one, other, weights);
+          boolean otherName = differ(Trait.NAME, one, other, weights);
+          relatives.count(conflict && otherName);
+          if (!otherName && TraitValues.of(Trait.NAME, one, weights).nats() > weights.unique()) {
+            identifiers.count(conflict);
+          }
+        });
+    // With nothing to go by: a name with its legal form is meant to be exact, others less so.
+    double formal =
+        sample.stream().filter(one -> one.features().name().qualifier() != null).count()
+            / (sample.size() + 1.0);
+    double assumed = RELATIVES * (PLAIN + (weights.person() ? 0 : 2 * formal));
+    double unsteady = identifiers.value(0) / UNSTEADY;
+    double share = relatives.value(assumed) / RELATIVES;
+    return new Lookalikes(1 - fading(share), fading(unsteady * unsteady));
+  }
+
+  /** From 1 at 0, through a half at 1, to 0. */
+  private static double fading(double ratio) {
+    return 1 / (1 + ratio * ratio);
+  }
+
+  /** Pairs each mention with one before it that has the same clan and a rare value in common. */
+  private static void forEachPair(
+      List<Observation> sample,
+      Weights weights,
+      Predicate<Features> eligible,
+      BiConsumer<Features, Features> action) {
     Long2ObjectMap<Features> lastHolder = new Long2ObjectOpenHashMap<>();
-    for (Observation observation : observations) {
+    for (Observation observation : sample) {
       Features one = observation.features();
-      Trait code = one.birthDate() != null ? Trait.BIRTH_DATE : Trait.IDENTIFIER;
-      if (one.birthDate() == null && one.identifier() == null) {
+      if (!observation.withClan() || !eligible.test(one)) {
         continue;
       }
-      long clan = Hashes.of(one.name().clan(type));
+      long clan = Hashes.of(one.name().clan(weights.person()));
       Features other = null;
       for (Field field : one.fields()) {
         for (long token : field.tokens()) {
-          if (weights.rarity(field, token) > 0.6 * weights.unique()) {
-            Features last = lastHolder.put(Hashes.of(clan + code.ordinal(), token), one);
+          if (weights.rarity(field, token) > RARE * weights.unique()) {
+            Features last = lastHolder.put(Hashes.of(clan, token), one);
             other = last != null ? last : other;
           }
         }
       }
       if (other != null) {
-        pairs++;
-        relatives +=
-            differ(code, one, other, weights) && differ(Trait.NAME, one, other, weights) ? 1 : 0;
+        action.accept(one, other);
       }
     }
-    double share = relatives / pairs;
-    return share * share / (share * share + HALF * HALF);
   }
 
   private static boolean differ(Trait trait, Features one, Features other, Weights weights) {
     Value mine = TraitValues.of(trait, one, weights);
     Value theirs = TraitValues.of(trait, other, weights);
     return !mine.equals(theirs)
-        && trait.compare(mine, theirs, weights.person()).relation().compareTo(Relation.VARIANT)
-            >= 0;
+        && trait.compare(mine, theirs, weights.person()).relation().isRivalry();
   }
 }

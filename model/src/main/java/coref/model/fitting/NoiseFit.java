@@ -1,5 +1,7 @@
 package coref.model.fitting;
 
+import coref.model.Model;
+import coref.model.factors.FieldValues;
 import coref.model.factors.Noise;
 import coref.model.factors.Relation;
 import coref.model.factors.Slot;
@@ -7,6 +9,8 @@ import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
 import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.Field;
 import java.util.List;
 
 /** Learns how often each trait is written in each wrong way, and turns the rates into costs. */
@@ -14,40 +18,65 @@ final class NoiseFit {
   private static final int RELATIONS = Relation.ALL.size();
   private static final double IMAGINED = 50;
   private static final double KIN = 0.7;
+  private static final double TEXTUAL = 0.8;
   private static final double AGAIN = 0.8;
-  private static final double SHARE = 2;
+  private static final double RIVALRY = 2;
   private static final double RENAME = 2;
-  private static final double LAX = 0.3;
-  private static final double HALFKIN = 1;
+  private static final double LAX = 0.4;
   private static final double RARE = 0.01;
   private static final double MINOR = 0.3;
 
-  private NoiseFit() {}
+  private final Weights weights;
+  private final Lookalikes lookalikes;
 
-  static List<Noise> estimate(
-      List<List<Observation>> examples,
-      double strictness,
-      double unproven,
-      double mass,
-      Weights weights) {
-    return Trait.ALL.stream()
-        .map(trait -> estimate(trait, examples, strictness, unproven, mass, weights))
-        .toList();
+  /** In nats: what a rival value must cost beyond its rate, to outweigh what relatives share. */
+  private final double surcharge;
+
+  private final double bulk;
+
+  /** From 0 to 1: how far the corpus lacks the dates and identifiers that can prove a renaming. */
+  private final double unproven;
+
+  NoiseFit(List<Observation> sample, Weights weights) {
+    this.weights = weights;
+    lookalikes = Lookalikes.of(sample, weights);
+    List<Features> some = sample.stream().limit(2000).map(Observation::features).toList();
+    double all = 0;
+    double open = 0;
+    double coded = 0;
+    for (Features features : some) {
+      all += weight(features.fields());
+      open +=
+          weight(
+              features.fields().stream()
+                  .filter(field -> field.shape() != Field.Shape.VALUE)
+                  .toList());
+      coded += features.birthDate() != null || features.identifier() != null ? 1 : 0;
+    }
+    int count = some.size() + 1;
+    bulk = TEXTUAL * open / count;
+    // A large entity holds much of anyone's lists and text, even where there are no relatives.
+    surcharge =
+        Math.max(KIN * lookalikes.strictness() * Math.max(weights.unique(), all / count), bulk);
+    unproven = Math.max(0, 1 - 4 * coded / count);
   }
 
-  private static Noise estimate(
-      Trait trait,
-      List<List<Observation>> examples,
-      double strictness,
-      double unproven,
-      double mass,
-      Weights weights) {
+  private double weight(List<Field> fields) {
+    return (double) FieldValues.of(fields, 0, weights).weight() / Model.NAT;
+  }
+
+  /** By trait. */
+  List<Noise> estimate(List<List<Observation>> examples) {
+    return Trait.ALL.stream().map(trait -> estimate(trait, examples)).toList();
+  }
+
+  private Noise estimate(Trait trait, List<List<Observation>> examples) {
     double trials = IMAGINED;
     double[] seen = new double[RELATIONS];
     for (Relation relation : Relation.ALL) {
       seen[relation.ordinal()] = IMAGINED * assumedRate(relation);
     }
-    Noise assumed = costs(trait, seen, trials, strictness, unproven, mass, weights);
+    Noise assumed = costs(trait, seen, trials);
     for (List<Observation> entity : examples) {
       if (entity.size() < 2) {
         continue;
@@ -65,51 +94,45 @@ final class NoiseFit {
         slot.forEachRelation(relation -> seen[relation.ordinal()] += vote);
       }
     }
-    return costs(trait, seen, trials, strictness, unproven, mass, weights);
+    return costs(trait, seen, trials);
   }
 
   private static double assumedRate(Relation relation) {
-    return relation == Relation.TYPO
-            || relation == Relation.SPELLING
-            || relation == Relation.VARIANT
-        ? 0.05
-        : RARE;
+    return switch (relation) {
+      case SPELLING, TYPO, VARIANT -> 0.05;
+      default -> RARE;
+    };
   }
 
-  private static Noise costs(
-      Trait trait,
-      double[] seen,
-      double trials,
-      double strictness,
-      double unproven,
-      double mass,
-      Weights weights) {
+  private Noise costs(Trait trait, double[] seen, double trials) {
     long[] first = new long[RELATIONS];
     long[] again = new long[RELATIONS];
-    long[] share = new long[RELATIONS];
-    boolean legalForm = trait == Trait.QUALIFIER && !weights.person();
-    for (Relation relation : Relation.ALL.subList(Relation.SPELLING.ordinal(), RELATIONS)) {
-      int r = relation.ordinal();
-      double rate = Math.max(seen[r] / trials, assumedRate(relation) / 5);
-      double kin =
-          relation == Relation.CONFLICT
-              ? 1
-              : relation.compareTo(Relation.VARIANT) >= 0 ? HALFKIN : 0;
-      double cost = -StrictMath.log(rate) + KIN * kin * strictness * mass;
-      cost *= legalForm ? MINOR : 1;
-      first[r] = Fit.score(cost);
-      double repeat = cost * (LAX + (1 - LAX) * strictness);
-      again[r] =
-          relation == Relation.CONFLICT
-              ? Fit.score(AGAIN * repeat)
-              : relation == Relation.RENAMING ? Fit.score(AGAIN * repeat * unproven) : 0;
-      share[r] =
-          relation == Relation.RENAMING
-              ? Fit.score(RENAME * repeat)
-              : relation == Relation.SPELLING || relation == Relation.CONFLICT
-                  ? 0
-                  : Fit.score(SHARE * repeat);
+    long[] rivalry = new long[RELATIONS];
+    double importance =
+        trait == Trait.IDENTIFIER
+            ? lookalikes.identifying()
+            : trait == Trait.QUALIFIER && !weights.person() ? MINOR : 1;
+    for (Relation relation : Relation.ALL) {
+      if (relation.isNoise()) {
+        int r = relation.ordinal();
+        double rate = Math.max(seen[r] / trials, assumedRate(relation) / 5);
+        double cost = importance * (-StrictMath.log(rate) + (relation.isRivalry() ? surcharge : 0));
+        double repeat = cost * (LAX + (1 - LAX) * lookalikes.strictness());
+        repeat = relation.isRivalry() ? Math.max(repeat, importance * bulk) : repeat;
+        first[r] = Fit.score(cost);
+        again[r] =
+            Fit.score(
+                AGAIN
+                    * repeat
+                    * (relation == Relation.CONFLICT
+                        ? 1
+                        : relation == Relation.RENAMING ? unproven : 0));
+        rivalry[r] =
+            relation == Relation.SPELLING || relation == Relation.CONFLICT
+                ? 0
+                : Fit.score((relation == Relation.RENAMING ? RENAME : RIVALRY) * repeat);
+      }
     }
-    return new Noise(trait, weights.person(), first, again, share);
+    return new Noise(trait, weights.person(), first, again, rivalry);
   }
 }

@@ -1,0 +1,140 @@
+package coref.model.factors;
+
+import coref.model.features.Field;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Weighs the values of one mention's fields.
+ *
+ * <p>A street, its postcode and its city come together, so they must count once. A mention's fields
+ * are worth what the rarest is worth, plus what each other one was learned to add to that; the sum
+ * is dealt out among their tokens. It takes no table of which value implies which, so it holds for
+ * values that the fit never saw.
+ */
+public final class FieldValues {
+  /**
+   * All tokens of a field are worth at most this many times its rarest: they are not independent.
+   */
+  private static final double PARTS_OF_A_VALUE = 1.25;
+
+  private static final double ITEMS_OR_WORDS = 3;
+  private static final double LONG = 0.5;
+  private static final double MASS = 0.7;
+
+  /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
+  private static final double TOPIC = 2;
+
+  /** In nats: a value that more than some seven entities have is common. */
+  private static final double FEW = 2;
+
+  private static final int MOST_TOKENS = 48;
+
+  /** A lighter token is not worth its bytes. */
+  private static final int LIGHTEST = Value.units(0.25);
+
+  private final long[] tokens;
+  private final FieldWeights learned;
+  private final double[] rarities;
+
+  /** In nats: what sharing each token would tell, were it the only one. */
+  private final double[] evidence;
+
+  private double sum = Double.MIN_NORMAL;
+  private double rarest;
+
+  /** What sharing all of the field would tell, were it the only one. */
+  private final double worth;
+
+  private FieldValues(Field field, Weights weights) {
+    tokens = field.tokens();
+    learned = weights.field(field.key());
+    rarities = new double[tokens.length];
+    evidence = new double[tokens.length];
+    double discount = learned.hit() + (field.shape() == Field.Shape.TEXT ? TOPIC : 0);
+    for (int t = 0; t < tokens.length; t++) {
+      rarities[t] = weights.rarities().get(tokens[t], learned.unlisted());
+      evidence[t] = learned.trust() * Math.max(0, rarities[t] - discount);
+    }
+    if (tokens.length > MOST_TOKENS) {
+      thin();
+    }
+    for (double nats : evidence) {
+      sum += nats;
+      rarest = Math.max(rarest, nats);
+    }
+    double most =
+        field.shape() == Field.Shape.VALUE
+            ? PARTS_OF_A_VALUE + (tokens.length > 4 ? LONG : 0)
+            : ITEMS_OR_WORDS;
+    worth =
+        Math.min(sum, most * Math.max(1, Math.sqrt((double) tokens.length / MOST_TOKENS)) * rarest);
+  }
+
+  /** The circumstances of one mention. */
+  public static Circumstances of(List<Field> fields, int ambiguity, Weights weights) {
+    FieldValues[] all = new FieldValues[fields.size()];
+    int tokens = 0;
+    for (int f = 0; f < all.length; f++) {
+      all[f] = new FieldValues(fields.get(f), weights);
+      tokens += 1 + Math.min(MOST_TOKENS, all[f].tokens.length);
+    }
+    double independent = independentShare(all);
+    Bag bag = new Bag(tokens);
+    for (FieldValues field : all) {
+      field.addTo(bag, independent, weights.unique() - FEW);
+    }
+    return new Circumstances(bag, 1, ambiguity);
+  }
+
+  /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */
+  private void thin() {
+    double[] ranks = new double[tokens.length];
+    for (int t = 0; t < ranks.length; t++) {
+      ranks[t] = ((tokens[t] & 0xffffff) + 1) / (evidence[t] * evidence[t] * evidence[t]);
+    }
+    double[] sorted = ranks.clone();
+    Arrays.sort(sorted);
+    for (int t = 0; t < ranks.length; t++) {
+      evidence[t] = ranks[t] < sorted[MOST_TOKENS] ? evidence[t] : 0;
+    }
+  }
+
+  /** What the fields are worth together, as a share of what they would be worth apart. */
+  private static double independentShare(FieldValues[] all) {
+    double together = Double.MIN_NORMAL;
+    double apart = Double.MIN_NORMAL;
+    for (int f = 0; f < all.length; f++) {
+      double adds = all[f].rarest;
+      for (int g = 0; g < all.length; g++) {
+        if (all[g].rarest > all[f].rarest || (all[g].rarest == all[f].rarest && g < f)) {
+          adds = Math.min(adds, all[f].learned.given(all[g].learned));
+        }
+      }
+      together += adds == 0 ? 0 : adds * (1 + MASS * (all[f].worth / all[f].rarest - 1));
+      apart += all[f].worth;
+    }
+    return together / apart;
+  }
+
+  private void addTo(Bag bag, double independent, double commonBelow) {
+    // Fields that agree together also differ together, but less surely: a typo spoils only one.
+    double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
+    if (Value.units(miss) > 0) {
+      addOnce(bag, learned.number(), Value.units(miss));
+    }
+    for (int t = 0; t < tokens.length; t++) {
+      int weight = Value.units((independent * worth + miss) * evidence[t] / sum);
+      if (weight >= LIGHTEST) {
+        addOnce(bag, Token.ofValue(tokens[t], rarities[t] < commonBelow), weight);
+      }
+    }
+  }
+
+  /** Two keys that mean the same may bring the same token. */
+  private static void addOnce(Bag bag, int token, int weight) {
+    if (bag.tallyOf(token) == 0) {
+      bag.add(token, Bag.tally(1, weight));
+    }
+  }
+}
