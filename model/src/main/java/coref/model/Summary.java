@@ -62,15 +62,6 @@ public final class Summary {
     return summary;
   }
 
-  /** How many values of traits contradict the leading ones. A rise is a reason to try a split. */
-  public long dissent() {
-    long dissent = 0;
-    for (Slot slot : slots) {
-      dissent += slot == null ? 0 : slot.dissent();
-    }
-    return dissent;
-  }
-
   /** How many mentions. */
   public long size() {
     return size;

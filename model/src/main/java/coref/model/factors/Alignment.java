@@ -1,6 +1,7 @@
 package coref.model.factors;
 
 import coref.model.features.Nicknames;
+import coref.model.features.Typos;
 import coref.model.features.Words;
 
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
@@ -195,7 +196,28 @@ final class Alignment {
     if (slips <= most) {
       return slips == 1 ? Relation.TYPO : Relation.TYPOS;
     }
-    return soundAlike && shorter.length() > 3 ? Relation.TYPOS : null;
+    if (!person && isContraction(shorter, longer)) {
+      return Relation.SPELLING;
+    }
+    boolean sameStem =
+        shorter.length() > 3
+            && longer.regionMatches(0, shorter, 0, Math.max(4, shorter.length() - 2));
+    return sameStem || (soundAlike && shorter.length() > 3) ? Relation.TYPOS : null;
+  }
+
+  /** Whether it keeps the first and last letters and some between, as "secs" of "secretaries". */
+  private static boolean isContraction(String shorter, String longer) {
+    if (shorter.length() < 3
+        || 3 * shorter.length() > 2 * longer.length()
+        || shorter.charAt(0) != longer.charAt(0)
+        || ending(shorter) != ending(longer)) {
+      return false;
+    }
+    int at = 0;
+    for (int i = 1; i < shorter.length() && at >= 0; i++) {
+      at = longer.indexOf(shorter.charAt(i), at + 1);
+    }
+    return at >= 0;
   }
 
   private static char ending(String word) {

@@ -1,5 +1,7 @@
 package coref.model.factors;
 
+import coref.model.features.Typos;
+
 /** Compares dates and identifiers. */
 final class Codes {
   /** A code is one slip away from some forty others, any of which a stranger may have. */

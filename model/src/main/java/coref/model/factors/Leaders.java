@@ -70,6 +70,12 @@ final class Leaders {
     Link[] options = new Link[few];
     for (int rank = 0; rank < few; rank++) {
       options[rank] = noise.compare(value, ranked[rank].value);
+      if (options[rank].relation() == Relation.PART
+          && options[rank].evidence() >= value.weight
+          && !Link.dissents(links[rank])) {
+        // None can do better.
+        return options[rank];
+      }
     }
     Link best = null;
     for (int rank = 0; rank < few; rank++) {

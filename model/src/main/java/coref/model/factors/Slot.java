@@ -48,18 +48,6 @@ public final class Slot {
     return leaders.first();
   }
 
-  /** How many mentions give a value that is no mere slip or part of a commoner one. */
-  public long dissent() {
-    long dissent = 0;
-    for (int i = 0; i < ballot.distinct(); i++) {
-      Entry entry = ballot.get(i);
-      if (entry.link != null && entry.link.relation().compareTo(Relation.VARIANT) >= 0) {
-        dissent += entry.count;
-      }
-    }
-    return dissent;
-  }
-
   public long score() {
     return score;
   }

@@ -20,6 +20,8 @@ public record Name(List<String> words, String qualifier, String gender) {
   public static final int MOST_WORDS = 24;
 
   private static final Pattern CAPITALS_FIRST = Pattern.compile("\\p{Lu}{3,} \\p{Lu}\\p{Ll}");
+  private static final List<String> USUAL_FORMS =
+      List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
   private static final Map<String, String> TITLES = WordList.labelled("titles.txt");
   private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
   private static final Map<String, String> FILLERS = WordList.labelled("fillers.txt");
@@ -102,6 +104,7 @@ public record Name(List<String> words, String qualifier, String gender) {
           break;
         }
       }
+      word = i > 0 && i == all.size() - 1 ? mendForm(word) : word;
       // "AB Foods" begins with a name; "OOO Vostok" and "NV Philips" begin with a form.
       if (FORMS.containsKey(word) && (i > 0 || word.length() > 2 || word.equals("nv"))) {
         form = FORMS.get(word);
@@ -110,6 +113,18 @@ public record Name(List<String> words, String qualifier, String gender) {
       }
     }
     return new Name(orElse(words, text), form, null);
+  }
+
+  /** A last word that is one slip from a usual legal form is that form. */
+  private static String mendForm(String word) {
+    if (!FORMS.containsKey(word)) {
+      for (String form : USUAL_FORMS) {
+        if (word.length() >= 3 && Typos.between(word, form, 1) == 1) {
+          return form;
+        }
+      }
+    }
+    return word;
   }
 
   /** "N. V." is "NV". */

@@ -68,10 +68,15 @@ public final class Fit {
   private Weights estimate(List<List<Observation>> entities, List<List<Observation>> examples) {
     boolean person = type == Mention.Type.PERSON;
     Population population = Population.of(entities, corpusSize);
-    Census census = new Census(entities, person);
+    Census census =
+        new Census(
+            examples.isEmpty() ? entities.stream().map(e -> e.subList(0, 1)).toList() : entities,
+            person);
     long strangers = score(StrictMath.log(population.entities()));
     double odds =
-        examples.isEmpty() ? 1 : Math.min(MOST_ODDS, (1 - population.alone()) / population.alone());
+        examples.isEmpty()
+            ? 1
+            : Math.max(0.05, Math.min(MOST_ODDS, (1 - population.alone()) / population.alone()));
     long prior = strangers - score(StrictMath.log(odds));
 
     Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples);

@@ -22,6 +22,7 @@ final class NoiseFit {
   private static final double AGAIN = 0.8;
   private static final double RIVALRY = 2;
   private static final double RENAME = 2;
+  private static final double MARRIAGE = 0.3;
   private static final double LAX = 0.4;
   private static final double RARE = 0.01;
   private static final double MINOR = 0.3;
@@ -116,9 +117,18 @@ final class NoiseFit {
       if (relation.isNoise()) {
         int r = relation.ordinal();
         double rate = Math.max(seen[r] / trials, assumedRate(relation) / 5);
-        double cost = importance * (-StrictMath.log(rate) + (relation.isRivalry() ? surcharge : 0));
+        double cost =
+            importance
+                * (-StrictMath.log(rate)
+                    + (relation.isRivalry()
+                        ? surcharge
+                            * (relation == Relation.RENAMING && weights.person() ? MARRIAGE : 1)
+                        : 0));
         double repeat = cost * (LAX + (1 - LAX) * lookalikes.strictness());
-        repeat = relation.isRivalry() ? Math.max(repeat, importance * bulk) : repeat;
+        repeat =
+            relation == Relation.CONFLICT || (relation == Relation.RENAMING && unproven > 0)
+                ? Math.max(repeat, importance * bulk)
+                : repeat;
         first[r] = Fit.score(cost);
         again[r] =
             Fit.score(
