@@ -12,8 +12,8 @@ final class Rounds {
   /** Attaching a mention, the merge that it brings about, and what follows from that. */
   private static final int ALWAYS_WORTHWHILE = 3;
 
-  /** Later rounds go on while each gains this share of all that the epoch has gained. */
-  private static final double WORTHWHILE_SHARE = 1e-4;
+  /** Another round follows one that made this share of the epoch's gain. It makes a tenth of it. */
+  private static final double WORTHWHILE_SHARE = 2e-3;
 
   private final Workers workers;
   private final List<Tally> rounds = new ArrayList<>();
