@@ -28,18 +28,6 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-6</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>9.9.3</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-core</artifactId>
-      <version>9.12.3</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

@@ -28,15 +28,9 @@ final class SegmentBench {
   private static final int LAYERS = 8;
   private static final int READS = 100_000;
 
-  /** Writes the layers, oldest first, and returns how to read them as one. */
-  interface Format {
-    LongFunction<byte[]> write(Path folder, Table table, List<NavigableMap<Long, byte[]>> layers)
-        throws Exception;
-  }
-
   private SegmentBench() {}
 
-  public static void main(String[] args) throws Exception {
+  public static void main(String[] args) throws IOException {
     Path served = Path.of(args[0]);
     try (Storage storage = LocalStorage.open(served, 1);
         SegmentFolder folder = new SegmentFolder(served.resolve("segments"), storage.blobs())) {
@@ -56,23 +50,19 @@ final class SegmentBench {
                           .put(key, row)
                       == null);
           if (layers.get(LAYERS - 1).size() > 100) {
-            measure("segments", SegmentBench::segments, table, layers, mentions, Path.of(args[1]));
+            measure(table, layers, mentions, Path.of(args[1]));
             if (table.kind() != Table.Kind.TEXT) {
               Table asText = new Table(table.id(), table.name(), Table.Kind.TEXT);
               measure(
-                  "compressed", SegmentBench::segments, asText, layers, mentions, Path.of(args[1]));
+                  asText, layers, mentions, Path.of(args[1]));
             }
-            measure("rocksdb", new RocksFormat(false), table, layers, mentions, Path.of(args[1]));
-            measure(
-                "rocks-small", new RocksFormat(true), table, layers, mentions, Path.of(args[1]));
-            measure("lucene", new LuceneFormat(), table, layers, mentions, Path.of(args[1]));
           }
         }
       }
     }
   }
 
-  private static LongFunction<byte[]> segments(
+  private static LongFunction<byte[]> write(
       Path folder, Table table, List<NavigableMap<Long, byte[]>> layers) throws IOException {
     List<Layer> readers = new ArrayList<>();
     for (NavigableMap<Long, byte[]> rows : layers) {
@@ -89,20 +79,18 @@ final class SegmentBench {
   }
 
   private static void measure(
-      String name,
-      Format format,
       Table table,
       List<NavigableMap<Long, byte[]>> layers,
       double mentions,
       Path scratch)
-      throws Exception {
+      throws IOException {
     long[] keys =
         layers.stream().flatMap(rows -> rows.keySet().stream()).mapToLong(key -> key).toArray();
     double raw =
         layers.stream().flatMap(rows -> rows.values().stream()).mapToLong(row -> row.length).sum();
-    Path folder = Files.createTempDirectory(scratch, name);
+    Path folder = Files.createTempDirectory(scratch, table.name());
     long start = cpuNanos();
-    LongFunction<byte[]> reader = format.write(folder, table, layers);
+    LongFunction<byte[]> reader = write(folder, table, layers);
     double writing = (double) (cpuNanos() - start) / keys.length;
     double bytes =
         Arrays.stream(folder.toFile().listFiles()).mapToLong(file -> file.length()).sum();
@@ -113,9 +101,9 @@ final class SegmentBench {
         Arrays.stream(present).map(key -> key ^ (1 + random.nextInt(1 << 30))).toArray();
     long[] ascending = Arrays.stream(present).sorted().toArray();
     System.out.printf(
-        "%-12s %-11s %8d rows of %5.1f B: %5.1f B a row, %5.1f a mention; ns: write %5.0f, hit %5.0f, ascending %5.0f, miss %5.0f%n",
+        "%-12s %-6s %8d rows of %5.1f B: %5.1f B a row, %5.1f a mention; ns: write %5.0f, hit %5.0f, ascending %5.0f, miss %5.0f%n",
         table.name(),
-        name,
+        table.kind(),
         keys.length,
         raw / keys.length,
         bytes / keys.length,
