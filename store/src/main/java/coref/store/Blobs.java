@@ -13,7 +13,8 @@ public interface Blobs {
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
    * The caller may move or delete the file afterwards, and never changes it.
    *
-   * @param epoch the epoch being built. Until that epoch is published the blob is never garbage
+   * @param epoch the epoch being built. Until that epoch is published, only its distributor can
+   *     know the blob for garbage
    */
   long put(Path file, long epoch) throws IOException;
 

@@ -27,7 +27,11 @@ public interface EpochPointer {
    */
   void publish(Manifest next) throws IOException, DeposedException;
 
-  /** Stops retaining the epochs before this one. Their blobs may be deleted afterwards. */
+  /**
+   * Stops retaining the epochs before this one. Their blobs may be deleted afterwards.
+   *
+   * @throws DeposedException unless the caller leads, even if there is nothing to retire
+   */
   void retireBefore(long epoch) throws IOException, DeposedException;
 
   /** Asks for a refit, durably. Any node may. */

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -110,6 +111,24 @@ final class Collector implements AutoCloseable {
     if (latest.epoch() > trimmed) {
       storage.log().trim(latest.cut());
       trimmed = latest.epoch();
+    }
+  }
+
+  /**
+   * Deletes what failed attempts have written, which would otherwise fill the disks for as long as
+   * attempts fail. The caller must have no attempt under way, and no publish of unknown outcome.
+   *
+   * <p>The order makes it safe. Whatever is listed before this distributor is confirmed to lead was
+   * written for it or for an earlier one, and those can publish nothing after that.
+   */
+  void discardAttempts() throws IOException, DeposedException {
+    List<Blobs.Listed> listed = storage.blobs().list();
+    storage.pointer().retireBefore(0);
+    long published = storage.pointer().latest().epoch();
+    for (Blobs.Listed blob : listed) {
+      if (blob.epoch() > published) {
+        storage.blobs().delete(blob.id());
+      }
     }
   }
 

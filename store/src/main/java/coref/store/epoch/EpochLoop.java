@@ -111,6 +111,9 @@ public final class EpochLoop implements AutoCloseable {
   /** Publishes one epoch, unless there is nothing to do. */
   private boolean advance(Collector collector)
       throws IOException, DeposedException, InterruptedException {
+    if (status.failuresInARow > 0) {
+      discardAttempts(collector);
+    }
     Manifest base = storage.pointer().latest();
     collector.saw(base);
     Cut cut = storage.log().cut(base.cut());
@@ -157,6 +160,14 @@ public final class EpochLoop implements AutoCloseable {
         LOG.warn("epoch {} may or may not be published: {}", next.epoch(), e.toString());
         pauseAfter(e);
       }
+    }
+  }
+
+  private static void discardAttempts(Collector collector) throws DeposedException {
+    try {
+      collector.discardAttempts();
+    } catch (IOException e) {
+      LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
     }
   }
 

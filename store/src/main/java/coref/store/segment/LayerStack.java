@@ -7,8 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Layers read as one: the newest that mentions a key decides. Thread-safe if the layers are.
@@ -33,25 +34,32 @@ public final class LayerStack implements Rows {
       starts.add((layer.lastKey() + 1) & Long.MAX_VALUE);
     }
     stretches = starts.toLongArray();
-    tables =
-        layers.stream()
-            .flatMap(layer -> layer.tables().stream())
-            .distinct()
-            .sorted(Comparator.comparingInt(Table::id))
-            .toList();
-    for (Table table : tables) {
-      if (columns[table.id()] != null) {
-        throw new IllegalStateException("two tables have the id " + table.id() + ": " + tables);
+    tables = tablesOf(layers);
+    tables.forEach(table -> columns[table.id()] = columns(table));
+  }
+
+  /** A newer build may have changed a table's kind, so the newest layer's word counts. */
+  private static List<Table> tablesOf(List<Layer> layers) {
+    SortedMap<Integer, Table> byId = new TreeMap<>();
+    for (Layer layer : layers) {
+      for (Table table : layer.tables()) {
+        Table other = byId.put(table.id(), table);
+        if (other != null && !other.name().equals(table.name())) {
+          throw new IllegalStateException("two tables have one id: " + other + " and " + table);
+        }
       }
-      columns[table.id()] = columns(table);
     }
+    return List.copyOf(byId.values());
   }
 
   private Layer[][] columns(Table table) {
     long bit = 1L << table.id();
     List<Layer> relevant =
         layers.stream()
-            .filter(layer -> layer.tables().contains(table) || (layer.cleared() & bit) != 0)
+            .filter(
+                layer ->
+                    layer.tables().stream().anyMatch(held -> held.id() == table.id())
+                        || (layer.cleared() & bit) != 0)
             .toList();
     Layer[][] byStretch = new Layer[stretches.length][];
     for (int stretch = 0; stretch < stretches.length; stretch++) {

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalCopy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
-  private static final int ATTEMPTS = 3;
 
   private final Segment segment;
   private final Path file;
@@ -50,28 +49,41 @@ final class LocalCopy {
   }
 
   /**
-   * Reads, and if that meets corruption, reads again from a fresh copy. A mapped page that the disk
-   * cannot deliver first fails a check, and the JVM throws an {@link InternalError} a little later,
-   * which may hit the repair.
+   * Reads, and if that meets corruption, reads again from a fresh copy.
+   *
+   * <p>A mapped page that the disk cannot deliver reads as noise, which fails a check. HotSpot then
+   * throws an {@link InternalError} at the thread's next call of the runtime, even in the middle of
+   * a catch. So that is caught one frame further out.
    */
   <T> T read(Function<SegmentReader, T> read) {
-    SegmentReader corrupt = null;
-    for (int attempt = 1; ; attempt++) {
-      SegmentReader tried = corrupt;
-      try {
-        if (corrupt != null) {
-          replace(corrupt);
-        }
-        tried = reader;
-        return read.apply(tried);
-      } catch (CorruptSegmentException | InternalError e) {
-        if (attempt == ATTEMPTS) {
-          throw e;
-        }
-        corrupt = tried;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    SegmentReader tried = reader;
+    try {
+      return readOrRepair(tried, read);
+    } catch (InternalError e) {
+      return read.apply(repair(tried));
+    }
+  }
+
+  private <T> T readOrRepair(SegmentReader tried, Function<SegmentReader, T> read) {
+    try {
+      return read.apply(tried);
+    } catch (CorruptSegmentException e) {
+      raisePendingFault(mapped.size());
+      return read.apply(repair(tried));
+    }
+  }
+
+  /** Allocating an array of arrays calls the runtime, so the error does not wait for our caller. */
+  private static void raisePendingFault(int length) {
+    var unused = new byte[length][length];
+  }
+
+  private SegmentReader repair(SegmentReader corrupt) {
+    try {
+      replace(corrupt);
+      return reader;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

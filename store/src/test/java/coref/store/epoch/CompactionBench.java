@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
  * Takes one shard through a base, ten days and paced ingest, at a sixteenth of the target's size
  * and with limits to match. Each mention adds 350 bytes for good, and rewrites two old rows of 170.
  *
- * <p>Arguments: an empty folder, the ratio, and the most garbage.
+ * <p>Arguments: an empty folder, the ratio, the most garbage, and how many shards share a node's
+ * mentions.
  */
 final class CompactionBench {
   private static final int SCALE = 16;
@@ -53,9 +54,10 @@ final class CompactionBench {
             Double.parseDouble(args[2]));
     try (LocalSite local = new LocalSite(Path.of(args[0]), 1)) {
       CompactionBench bench = new CompactionBench(local, limits);
-      bench.phase("base", 15, 200_000 / SCALE);
-      bench.phase("days", 10, 90_000 / SCALE);
-      bench.phase("paced", 2000, 750 / SCALE);
+      int divisor = SCALE * Integer.parseInt(args[3]);
+      bench.phase("base", 15, 200_000 / divisor);
+      bench.phase("days", 10, 90_000 / divisor);
+      bench.phase("paced", 2000, 750 / divisor);
     }
   }
 

@@ -60,6 +60,7 @@ final class EpochLoopTest {
     void publish(Manifest next) throws IOException, DeposedException;
   }
 
+  private volatile boolean deposed;
   private volatile Publisher publisher = next -> pointer().publish(next);
 
   @BeforeEach
@@ -119,6 +120,9 @@ final class EpochLoopTest {
                   if (method.getName().equals("publish")) {
                     publisher.publish((Manifest) arguments[0]);
                     return null;
+                  }
+                  if (deposed && method.getName().equals("retireBefore")) {
+                    throw new DeposedException("another leads");
                   }
                   idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
                   return method.invoke(pointer(), arguments);
@@ -277,6 +281,29 @@ final class EpochLoopTest {
     assertThat(pointer().latest()).isEqualTo(rival);
   }
 
+  @Test
+  void failedAttemptsDoNotPileUpBlobs() throws Exception {
+    Manifest first = publish("a", "b", "c");
+    append("d");
+    start(
+        candidate -> {
+          if (refits.size() < 4) {
+            throw new IOException("no server has loaded it");
+          }
+        });
+    await(() -> pointer().latest().epoch() == 2);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(first, pointer().latest()));
+  }
+
+  @Test
+  void aDeposedDistributorDoesNotDiscardItsSuccessorsAttempt() throws Exception {
+    Manifest successors = build("a");
+    deposed = true;
+    Collector collector = new Collector(watchedStorage(), Duration.ZERO, System::nanoTime);
+    assertThatThrownBy(collector::discardAttempts).isInstanceOf(DeposedException.class);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(successors));
+  }
+
   private Set<Long> storedBlobs() throws IOException {
     return local.storage.blobs().list().stream().map(Blobs.Listed::id).collect(Collectors.toSet());
   }
@@ -324,12 +351,12 @@ final class EpochLoopTest {
 
   @Test
   void aCollectorThatSleptThroughItsRivalsEpochsDeletesNothingOfTheirs() throws Exception {
-    Collector deposed = new Collector(local.storage, Duration.ZERO, System::nanoTime);
-    deposed.saw(publish("a", "b", "c", "d", "e", "f"));
+    Collector sleeper = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    sleeper.saw(publish("a", "b", "c", "d", "e", "f"));
     publish("g");
     Manifest latest = publish("h");
     pointer().retireBefore(latest.epoch());
-    deposed.collect();
+    sleeper.collect();
     assertThat(storedBlobs()).containsAll(blobsOf(latest));
   }
 }

@@ -53,8 +53,7 @@ final class SegmentBench {
             measure(table, layers, mentions, Path.of(args[1]));
             if (table.kind() != Table.Kind.TEXT) {
               Table asText = new Table(table.id(), table.name(), Table.Kind.TEXT);
-              measure(
-                  asText, layers, mentions, Path.of(args[1]));
+              measure(asText, layers, mentions, Path.of(args[1]));
             }
           }
         }
@@ -79,10 +78,7 @@ final class SegmentBench {
   }
 
   private static void measure(
-      Table table,
-      List<NavigableMap<Long, byte[]>> layers,
-      double mentions,
-      Path scratch)
+      Table table, List<NavigableMap<Long, byte[]>> layers, double mentions, Path scratch)
       throws IOException {
     long[] keys =
         layers.stream().flatMap(rows -> rows.keySet().stream()).mapToLong(key -> key).toArray();
