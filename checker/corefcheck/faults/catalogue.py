@@ -51,6 +51,8 @@ KINDS = {
     "voter-with-old-disk": Kind(partial(storage.forgetful_voter, empty=False), "namespaces"),
     "corrupt-segments": Kind(partial(storage.corrupt_segments, while_running=False)),
     "corrupt-segments-in-use": Kind(partial(storage.corrupt_segments, while_running=True)),
+    "corrupt-bookie": Kind(partial(storage.corrupt_files_of, role="bookie")),
+    "corrupt-voter": Kind(partial(storage.corrupt_files_of, role="voter")),
     "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),

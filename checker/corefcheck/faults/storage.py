@@ -61,20 +61,37 @@ def corrupt_segments(scene, while_running):
         node.kill()
     with scene.fault([node]):
         for segment in sorted((node.folder / "segments").glob("*.segment")):
-            with contextlib.suppress(FileNotFoundError), open(segment, "r+b") as file:
-                size = file.seek(0, 2)
-                if not while_running and scene.rng.random() < 0.2:
-                    file.truncate(size // 2)
-                    continue
-                for position in scene.rng.sample(range(size), min(size, scene.rng.choice([1, 1, 20]))):
-                    file.seek(position)
-                    flipped = file.read(1)[0] ^ 1 << scene.rng.randrange(8)
-                    file.seek(position)
-                    file.write(bytes([flipped]))
+            _corrupt(scene.rng, segment, may_truncate=not while_running)
         if while_running:
             scene.outlast()
         else:
             node.start()
+
+
+def corrupt_files_of(scene, role):
+    """Half of the files of a bookie or a voter. The node must come back with its full margin."""
+    scene.expect_copies()
+    node = scene.holder(role)
+    node.kill()
+    with scene.fault([node]):
+        for file in sorted((node.folder / role).rglob("*")):
+            if file.is_file() and scene.rng.random() < 0.5:
+                _corrupt(scene.rng, file, may_truncate=True)
+    node.start()
+    scene.recover()
+    scene.expect_copies()
+
+
+def _corrupt(rng, path, may_truncate):
+    """Flips bits, or cuts the file short. Zeros at its end are room to grow, where a flip would mean nothing."""
+    with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        content = file.read().rstrip(b"\0")
+        if may_truncate and rng.random() < 0.2:
+            file.truncate(len(content) // 2)
+            return
+        for position in rng.sample(range(len(content)), min(len(content), rng.choice([1, 1, 20]))):
+            file.seek(position)
+            file.write(bytes([content[position] ^ 1 << rng.randrange(8)]))
 
 
 def three_gone_for_good(scene):
