@@ -32,15 +32,15 @@ def measure(history, fault):
         for e in during
         if e["node"] in fault.get("minority", []) and e["op"] in QUERIES and start < e["start"] < fault["end"]
     ]
+    nodes = {exchange["node"] for exchange in elsewhere}
+    acknowledgements = [[write["end"] for write in history.acknowledged if write["node"] == node] for node in nodes]
     return {
         "queries": len(queries),
         "failed_queries": len(failed),
         "failing_for": max(q["end"] for q in failed) - min(q["start"] for q in failed) if failed else 0,
         "p99": latencies[int(0.99 * len(latencies))],
-        "ingest_pause": max(
-            (_ingest_pause(history, node, start, end) for node in {e["node"] for e in elsewhere}), default=0
-        ),
-        "epoch_delay": max(0, _longest_gap(history.first_seen.values(), start, end) - usual_epoch(history)),
+        "ingest_pause": max((_longest_gap(times, start, end, following) for times in acknowledgements), default=0),
+        "epoch_delay": max(0, _longest_gap(history.first_seen.values(), start, end, following) - usual_epoch(history)),
         "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
     }
 
@@ -67,13 +67,9 @@ def usual_epoch(history):
     return statistics.median(gaps) if gaps else 0
 
 
-def _ingest_pause(history, node, start, end):
-    return _longest_gap((write["end"] for write in history.acknowledged if write["node"] == node), start, end)
-
-
-def _longest_gap(times, start, end):
-    """The longest wait between two of the times that overlaps the interval, however late it ends."""
-    times = sorted(times)
+def _longest_gap(times, start, end, following):
+    """The longest wait between two of the times that overlaps the interval, up to the following fault."""
+    times = sorted(min(time, following) for time in times)
     if not times or times[-1] < end:
         times.append(end)
     return max(
