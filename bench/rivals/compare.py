@@ -68,7 +68,7 @@ def fingerprint(corpus, threads):
     """Changes when the corpus or a rival does."""
     base = (corpus / "base.ndjson").stat()
     digest = hashlib.sha256(f"{base.st_size} {base.st_mtime_ns} {threads}".encode())
-    for source in sorted([*HERE.glob("*.py"), HERE / "requirements.txt"]):
+    for source in sorted([*HERE.glob("*.py"), HERE.parent / "requirements.txt"]):
         digest.update(source.read_bytes())
     return digest.hexdigest()
 
