@@ -46,8 +46,8 @@ record Findings(Query query, long epoch, List<JsonNode> entities) {
       throws IOException, InterruptedException {
     String path = "/v1/entities/" + id + "?limit=";
     ObjectNode entity = (ObjectNode) client.get(path + most);
-    for (int left;
-        entity.hasNonNull("next") && (left = most - entity.get("mentions").size()) > 0; ) {
+    while (entity.hasNonNull("next") && entity.get("mentions").size() < most) {
+      int left = most - entity.get("mentions").size();
       JsonNode page = client.get(path + left + "&cursor=" + entity.get("next").asText());
       page.get("mentions").forEach(entity.withArrayProperty("mentions")::add);
       entity.set("next", page.get("next"));

@@ -20,7 +20,7 @@ public final class Feed {
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** How long a settled system may stand still before it is asked for another epoch. */
-  private static final Duration STANDSTILL = Duration.ofSeconds(120);
+  private static final Duration STANDSTILL = Duration.ofMinutes(2);
 
   private enum Coverage {
     HELD,
@@ -75,8 +75,10 @@ public final class Feed {
       for (Path file : files) {
         try (InputStream in = Files.newInputStream(file)) {
           Lines lines = new Lines(in);
-          for (Portion next; !(next = Portion.read(file, lines)).lines().isEmpty(); ) {
+          Portion next = Portion.read(file, lines);
+          while (!next.lines().isEmpty()) {
             tasks.start(task.apply(next));
+            next = Portion.read(file, lines);
           }
         }
       }

@@ -79,7 +79,7 @@ final class Connections {
   private void close(HttpConnection connection) {
     forget(connection);
     // Closing gracefully would wait for a client that does not read.
-    ((ConnectionBase) connection).channelHandlerContext().close();
+    var unused = ((ConnectionBase) connection).channelHandlerContext().close();
   }
 
   private void forget(HttpConnection connection) {

@@ -19,7 +19,7 @@ public record Limits(
     Duration patience) {
 
   public static final Limits DEFAULT =
-      new Limits(32 << 20, 64 << 20, 200_000, 4096, Duration.ofSeconds(120));
+      new Limits(32 << 20, 64 << 20, 200_000, 4096, Duration.ofMinutes(2));
 
   public Limits withBacklogPerShard(long mentions) {
     return new Limits(requestBytes, bytesInFlight, mentions, connections, patience);

@@ -64,6 +64,7 @@ final class NewestSnapshot implements AutoCloseable {
    * The work's outcome, unless a read of the pointer fails first. A node that has just been cut off
    * learns of it that way well before its calls to shards and bookies time out.
    */
+  @SuppressWarnings("CollectionUndefinedEquality") // Identity is what is meant.
   <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
     CompletableFuture<T> outcome = work.copy();
     underWay.add(outcome);

@@ -6,12 +6,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 
 /** Lets a bounded number of queries hold memory at once. The others wait in line, for a while. */
 final class Turns {
   private static final int PATIENCE_SECONDS = 4;
+
+  /** Not the common pool: on one core, CompletableFuture would start a thread for each task. */
+  private static final Executor ADMITTER = new ForkJoinPool(1);
 
   private final Deque<CompletableFuture<Void>> line = new ArrayDeque<>();
   private int free;
@@ -36,7 +40,7 @@ final class Turns {
     }
     line.add(new CompletableFuture<Void>().orTimeout(PATIENCE_SECONDS, SECONDS));
     // On another thread, or a long line of quick queries would overflow the stack.
-    return line.getLast().thenRunAsync(() -> {}, ForkJoinPool.commonPool()::execute);
+    return line.getLast().thenRunAsync(() -> {}, ADMITTER);
   }
 
   private synchronized void passOn() {

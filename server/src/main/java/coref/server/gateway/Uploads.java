@@ -124,6 +124,7 @@ final class Uploads {
     }
 
     /** The body, which can be read once, on any thread, and is let go of as it is read. */
+    @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
     InputStream read() {
       return new SequenceInputStream(
           new Enumeration<InputStream>() {

@@ -58,7 +58,7 @@ public final class PeerServer {
 
   private void answer(Frame call, Wire wire) {
     try {
-      Call kind = Call.values()[call.code()];
+      Call kind = Call.of(call.code());
       if (kind == Call.PING) {
         wire.send(reply(call, new byte[0], null));
         return;

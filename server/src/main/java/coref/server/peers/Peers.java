@@ -97,7 +97,7 @@ public final class Peers {
     }
 
     void call(Call call, byte[] payload, CompletableFuture<byte[]> reply) {
-      Frame frame = new Frame(++lastId, call.ordinal(), payload);
+      Frame frame = new Frame(++lastId, call.code, payload);
       unanswered.put(frame.id(), reply);
       if (trusted == null) {
         unsent.add(frame);

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PeersTest {
-  private static final String HOST = "127.0.0.1";
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final String HOST = LOOPBACK.getHostAddress();
   private static final byte[] HELLO = "hello".getBytes(UTF_8);
 
   @TempDir Path folder;
@@ -58,7 +59,7 @@ class PeersTest {
           };
         };
     return new Peer(
-        HOST, new PeerServer(on, secret, service).listen(new InetSocketAddress(HOST, port)));
+        HOST, new PeerServer(on, secret, service).listen(new InetSocketAddress(LOOPBACK, port)));
   }
 
   private byte[] call(Peer whom, Call call, byte[] payload) throws Exception {
@@ -72,7 +73,7 @@ class PeersTest {
     assertThat(call(peer, Call.READ, large)).isEqualTo(large);
     assertThatThrownBy(() -> call(peer, Call.BACKLOG, HELLO)).hasMessageContaining("disk is full");
 
-    try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+    try (ServerSocket paused = new ServerSocket(0, 1, LOOPBACK)) {
       assertThatThrownBy(() -> call(new Peer(HOST, paused.getLocalPort()), Call.READ, HELLO))
           .hasMessageContaining("is silent");
     }
@@ -100,7 +101,7 @@ class PeersTest {
     Peers strangers = new Peers(loop, Secret.readOrCreate(folder.resolve("other")));
     assertThatThrownBy(() -> strangers.call(peer, Call.READ, HELLO).get(1, MINUTES))
         .hasMessageContaining("hung up");
-    try (Socket socket = new Socket(HOST, peer.port())) {
+    try (Socket socket = new Socket(LOOPBACK, peer.port())) {
       socket.setSoTimeout(60_000);
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       assertThat(socket.getInputStream().readAllBytes()).isEmpty();
@@ -110,7 +111,7 @@ class PeersTest {
 
   @Test
   void aServerWithoutTheSecretIsToldNothing() throws Exception {
-    try (ServerSocket impostor = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+    try (ServerSocket impostor = new ServerSocket(0, 1, LOOPBACK)) {
       CompletableFuture<byte[]> reply =
           peers.call(new Peer(HOST, impostor.getLocalPort()), Call.READ, HELLO);
       try (Socket socket = impostor.accept()) {
