@@ -26,7 +26,9 @@ public final class Sample {
   private static final int PER_CLAN = 400;
 
   /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
-  private static final int MOST_BYTES = 1 << 15;
+  private static final int MOST_BYTES = 1 << 13;
+
+  private static final int MOST_CONTEXT = 2500;
 
   private final long[] offered = new long[Mention.Type.values().length];
   private final Reservoir uniform;
@@ -49,7 +51,8 @@ public final class Sample {
 
   public void offer(Mention mention) {
     offered[mention.type().ordinal()]++;
-    long id = Hashes.of(mention.id());
+    // Shards are ranges of the id's hash, and must not be ranges of this one.
+    long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
     Name name = Name.of(mention);
     long clan =
         Hashes.of(
@@ -57,7 +60,7 @@ public final class Sample {
             Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
     if (uniform.wants(id) || clans.wants(clan)) {
       ByteWriter out = new ByteWriter();
-      mention.writeTo(out);
+      trimmed(mention).writeTo(out);
       if (out.size() <= MOST_BYTES) {
         byte[] bytes = out.toBytes();
         uniform.offer(id, 0, bytes);
@@ -66,6 +69,16 @@ public final class Sample {
         clans.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
       }
     }
+  }
+
+  /** Only what the features are read from. */
+  private static Mention trimmed(Mention mention) {
+    String context = mention.context();
+    if (context != null && context.length() > MOST_CONTEXT) {
+      context = context.substring(0, MOST_CONTEXT);
+    }
+    return new Mention(
+        mention.id(), null, mention.type(), mention.name(), mention.attrs(), context);
   }
 
   /** Adds the sample of a disjoint share, as written by {@link #toBytes}. */

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** Counts the values of a slot, and finds the commonest without looking at them all. */
 final class Ballot {
-  private static final int MOST_LEADERS = 4;
+  private static final int MOST_LEADERS = 8;
 
   /**
    * A leader has more than one in this many of the votes. Otherwise a giant's rare values would
@@ -31,7 +31,8 @@ final class Ballot {
     }
 
     private int compareRank(Entry other) {
-      return count != other.count ? Long.compare(other.count, count) : value.compareTo(other.value);
+      int order = Long.compare(rounded(other.count), rounded(count));
+      return order != 0 ? order : value.compareTo(other.value);
     }
   }
 
@@ -87,7 +88,7 @@ final class Ballot {
 
   /** The commonest values, in order. They depend on the counts alone. */
   Entry[] leaders() {
-    long needed = total / LEADER_SHARE;
+    long needed = rounded(total) / LEADER_SHARE;
     if (bar > needed || 4 * (bar + 1) < needed) {
       moveBar(needed / 2);
     }
@@ -104,6 +105,14 @@ final class Ballot {
       }
     }
     return found == best.length ? best : Arrays.copyOf(best, found);
+  }
+
+  /**
+   * A count's four highest bits. Ranking by these keeps two values that are about as common from
+   * swapping places with every mention.
+   */
+  private static long rounded(long count) {
+    return count & -Math.max(1, Long.highestOneBit(count) >> 3);
   }
 
   /** All entries, the commonest first. */

@@ -16,7 +16,7 @@ public record Noise(Trait trait, boolean person, long[] first, long[] again, lon
   /** A value with this share of the mentions is no accident. */
   private static final double NO_ACCIDENT = 0.25;
 
-  private static final double PROOF = 2;
+  private static final double PROOF = 4;
 
   Link compare(Value value, Value leader) {
     return trait.compare(value, leader, person);

@@ -11,16 +11,19 @@ final class Dates {
       List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
   private static final Pattern BIRTH =
-      Pattern.compile("(?:[bB]orn(?: on| in)?|[dD]ate of birth|DOB):? ([^;()]{4,20})");
+      Pattern.compile(
+          "\\b(?:[bB]orn(?: on| in)?|[dD]ate of birth|DOB):? ((?:\\w+[ ,./-]{1,2}){0,2}?\\d{4}(?:-\\d\\d){0,2})");
 
   private Dates() {}
 
   /** The date of birth that a text states, as {@link #digits}; or null. */
   static String ofBirth(String text) {
+    // Few texts have one, and looking for a word is much faster than the pattern.
+    if (!text.contains("orn ") && !text.contains("birth") && !text.contains("DOB")) {
+      return null;
+    }
     Matcher birth = BIRTH.matcher(text);
-    return birth.find()
-        ? digits(birth.group(1).split("(?<=\\d{4})[,. ]|, (?!\\d{4})", 2)[0])
-        : null;
+    return birth.find() ? digits(birth.group(1)) : null;
   }
 
   /** As yyyy, yyyymm or yyyymmdd; null if there is no year. A mistyped month or day is kept. */
@@ -42,6 +45,8 @@ final class Dates {
         numbers.add(year == null ? 0 : numbers.size(), twoDigits(word.substring(0, digits)));
       } else if (word.length() >= 3 && MONTHS.contains(word.substring(0, 3))) {
         namedMonth = twoDigits(String.valueOf(MONTHS.indexOf(word.substring(0, 3)) + 1));
+      } else if (year == null) {
+        return null;
       }
     }
     if (year == null) {

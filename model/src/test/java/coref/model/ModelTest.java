@@ -1,0 +1,213 @@
+package coref.model;
+
+import static coref.model.Register.company;
+import static coref.model.Register.person;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ModelTest {
+  private static final List<Mention> CORPUS = new Register(1).households(400);
+  private static final Model MODEL = Register.fit(CORPUS);
+  private static final String[] HOME = {"address", "12 Quarry Road", "postcode", "LS1 4AB"};
+
+  private static long gain(Model model, Mention one, Mention other) {
+    return model.summarize(one).gain(model.summarize(other));
+  }
+
+  private static String[] home(String... more) {
+    String[] attrs = Arrays.copyOf(HOME, HOME.length + more.length);
+    System.arraycopy(more, 0, attrs, HOME.length, more.length);
+    return attrs;
+  }
+
+  private static void assertFoundAndJoined(Mention one, Mention other) {
+    assertThat(MODEL.summarize(one).keys()).containsAnyOf(MODEL.summarize(other).keys());
+    assertThat(gain(MODEL, one, other)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Robert Okafor        | OKAFOR, Robert
+          Robert Okafor        | Dr Bob Okafor
+          Robert James Okafor  | Okafor R. J.
+          Robert Okafor        | Robetr Okafor
+          Robert James Okafor  | OKAFOR Robert
+          José Müller          | Jose Muller
+          Sergei Kuznetsov     | Сергей Кузнецов
+          Yelena Morozova      | Елена Морозова
+          Xiao-ming Wang       | 王小明
+          Mohammed Khalid      | محمد خالد
+          Giorgos Papadopoulos | Γιώργος Παπαδόπουλος
+          """)
+  void twoWaysToWriteAPersonAreOneEntity(String one, String other) {
+    assertFoundAndJoined(person(one, HOME), person(other, HOME));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Zenith International Limited | ZENITH INTL LTD.
+          Zenith Solar B.V.            | Zenith Solar
+          Zenith & Sons Ltd            | The Zenith and Sons Limtied
+          Gist-Brocades N.V.           | Gistbrocades NV
+          Vostok LLC                   | ООО Восток
+          """)
+  void twoWaysToWriteACompanyAreOneEntity(String one, String other) {
+    assertFoundAndJoined(company(one, HOME), company(other, HOME));
+  }
+
+  @Test
+  void relativesAtOneAddressStayApart() {
+    assertThat(gain(MODEL, person("John Okafor", HOME), person("Mary Okafor", HOME))).isNegative();
+    assertThat(gain(MODEL, company("Zenith Solar Ltd", HOME), company("Zenith Finance Ltd", HOME)))
+        .isNegative();
+    List<Mention> father =
+        Collections.nCopies(3, person("John Okafor", home("birth_date", "1950-03-02")));
+    List<Mention> son =
+        Collections.nCopies(3, person("John Okafor", home("birth_date", "1981-11-25")));
+    assertThat(Register.sum(MODEL, father).gain(Register.sum(MODEL, son))).isNegative();
+  }
+
+  @Test
+  void anInitialDoesNotBridgeTwoNames() {
+    List<Mention> john = new ArrayList<>(Collections.nCopies(5, person("J. Okafor", HOME)));
+    Summary jane = MODEL.summarize(person("Jane Okafor", HOME));
+    assertThat(Register.sum(MODEL, john).gain(jane)).isPositive();
+    john.addAll(Collections.nCopies(2, person("John Okafor", HOME)));
+    assertThat(Register.sum(MODEL, john).gain(jane)).isNegative();
+  }
+
+  @Test
+  void onlyAnIdentifierProvesARenaming() {
+    for (boolean proven : new boolean[] {true, false}) {
+      String[] attrs = proven ? home("identifier", "07712345") : HOME;
+      Summary before = Register.sum(MODEL, Collections.nCopies(20, company("Zenith Ltd", attrs)));
+      Summary after = Register.sum(MODEL, Collections.nCopies(20, company("Nadir Ltd", attrs)));
+      assertThat(before.gain(after) > 0).isEqualTo(proven);
+    }
+  }
+
+  @Test
+  void aPostcodeAddsLittleToItsAddress() {
+    Mention address = person("John Okafor", "address", "12 Quarry Road");
+    Mention postcode = person("John Okafor", "postcode", "LS1 4AB");
+    Mention both = person("John Okafor", HOME);
+    long name = gain(MODEL, person("John Okafor"), person("John Okafor"));
+    long apart = gain(MODEL, address, address) + gain(MODEL, postcode, postcode) - 2 * name;
+    assertThat(gain(MODEL, both, both) - name).isBetween(apart * 4 / 10, apart * 7 / 10);
+  }
+
+  @Test
+  void aNameThatManyShareProvesLessThanOneThatNobodyDoes() {
+    Register register = new Register(2);
+    List<Mention> corpus = new ArrayList<>(CORPUS);
+    for (int i = 0; i < 200; i++) {
+      corpus.add(
+          person("Maria Okafor", "birth_date", register.date(), "identifier", register.number()));
+    }
+    Model model = Register.fit(corpus);
+    assertThat(gain(MODEL, person("Maria Okafor"), person("Maria Okafor"))).isPositive();
+    assertThat(gain(model, person("Maria Okafor"), person("Maria Okafor"))).isNegative();
+  }
+
+  @Test
+  void theOddsAgainstAMatchGrowWithTheCorpus() {
+    Model larger = Register.fit(new Register(1).households(1600));
+    Mention common = person("John", "city", "City1");
+    assertThat(gain(larger, common, common)).isLessThan(gain(MODEL, common, common) - Model.NAT);
+  }
+
+  @Test
+  void identifiersThatChangeWithEachFilingAreIgnored() {
+    Register register = new Register(3);
+    List<Mention> corpus = new ArrayList<>();
+    for (Mention mention : CORPUS) {
+      Map<String, String> attrs = new HashMap<>(mention.attrs());
+      attrs.put("identifier", register.number());
+      corpus.add(new Mention(mention.id(), null, mention.type(), mention.name(), attrs, null));
+    }
+    Mention one = person("John Okafor", "identifier", "123456789");
+    Mention other = person("John Okafor", "identifier", "555000111");
+    assertThat(gain(MODEL, one, other)).isNegative();
+    assertThat(gain(Register.fit(corpus), one, other)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10, 300})
+  void aModelOfATinyCorpusJudgesWhatItNeverSaw(int mentions) {
+    Model model = Register.fit(CORPUS.subList(0, mentions));
+    Mention maria = person("Maria Okafor", "birth_date", "1971-04-09", "vessel", "Aurora");
+    assertThat(gain(model, maria, person("M. Okafor", "birth_date", "9 April 1971"))).isPositive();
+    assertThat(gain(model, maria, person("Maria Okafor", "vessel", "Aurora")))
+        .isGreaterThan(gain(model, maria, person("Maria Okafor")));
+    assertThat(gain(model, maria, person("Maria Okafor", "birth_date", "1950-12-30"))).isNegative();
+    assertThat(gain(model, maria, person("Peter Jones", "vessel", "Aurora"))).isNegative();
+    assertThat(gain(model, company("Zenith Ltd"), company("Zenith Limited"))).isPositive();
+    assertThat(gain(model, company("Zenith Ltd", HOME), company("Nadir Ltd", HOME))).isNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?",
+        ",",
+        "Mr",
+        "Ltd",
+        "🙂",
+        "ᏣᎳᎩ",
+        "a b c d e f g h i j k l m n o p q r s t u v w x y z",
+        "Jr, Sr"
+      })
+  void anOddNameIsStillEqualToItself(String name) {
+    String[] attrs = {
+      "birth_date", "soon", "identifier", "000", "phone", "-", "associates", ";;", "", name
+    };
+    assertFoundAndJoined(person(name, home(attrs)), person(name, home(attrs)));
+    assertFoundAndJoined(company(name, home(attrs)), company(name, home(attrs)));
+  }
+
+  @Test
+  void theFitDoesNotDependOnTheOrderOfMentions() {
+    List<Mention> shuffled = new ArrayList<>(CORPUS);
+    Collections.shuffle(shuffled, new Register(Register.seed()).random);
+    assertThat(Register.fit(shuffled).toBytes()).isEqualTo(MODEL.toBytes());
+  }
+
+  @Test
+  void aModelThatWasReadScoresAlike() {
+    Model read = Model.fromBytes(MODEL.toBytes());
+    List<Mention> people =
+        CORPUS.stream().filter(mention -> mention.type() == Mention.Type.PERSON).toList();
+    assertThat(read.version()).isEqualTo(MODEL.version());
+    assertThat(read.corpusSize()).isEqualTo(CORPUS.size());
+    assertThat(Register.sum(read, people).terms()).isEqualTo(Register.sum(MODEL, people).terms());
+  }
+
+  @Test
+  void damagedBytesAreRefused() {
+    byte[] bytes = MODEL.toBytes();
+    for (int at = 0; at < bytes.length; at += 1 + at / 3) {
+      byte[] flipped = bytes.clone();
+      flipped[at] ^= 1;
+      byte[] cut = Arrays.copyOf(bytes, at);
+      assertThatThrownBy(() -> Model.fromBytes(flipped)).isInstanceOf(BadInputException.class);
+      assertThatThrownBy(() -> Model.fromBytes(cut)).isInstanceOf(BadInputException.class);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package coref.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SampleTest {
+  private final Register register = new Register(Register.seed());
+
+  /** More than a sample holds. */
+  private final List<Mention> corpus = register.households(9_000);
+
+  @Test
+  void itIsBoundedAndDoesNotDependOnOrder() {
+    for (int i = 0; i < 20_000; i++) {
+      corpus.add(Register.person("Maria Okafor", "identifier", "n" + i));
+    }
+    byte[] whole = Register.sample(corpus).toBytes();
+    Collections.shuffle(corpus, register.random);
+    assertThat(Register.sample(corpus).toBytes()).isEqualTo(whole);
+
+    corpus.addAll(register.households(9_000));
+    assertThat(Register.sample(corpus).toBytes().length).isLessThan(whole.length * 12 / 10);
+  }
+
+  @Test
+  void partsMergeToTheSampleOfTheWhole() {
+    assertThat(merged(4).toBytes()).isEqualTo(Register.sample(corpus).toBytes());
+  }
+
+  @Test
+  void aThousandPartsKeepNearlyAsMuch() {
+    Sample merged = merged(1000);
+    assertThat(merged.offered()).isEqualTo(corpus.size());
+    assertThat(merged.toBytes().length)
+        .isGreaterThan(Register.sample(corpus).toBytes().length * 8 / 10);
+  }
+
+  private Sample merged(int count) {
+    List<Sample> parts = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      parts.add(new Sample(count));
+    }
+    for (Mention mention : corpus) {
+      // As shards divide them: by ranges of the id's hash.
+      parts.get((int) ((Hashes.of(mention.id()) >>> 32) * count >>> 32)).offer(mention);
+    }
+    Sample merged = new Sample(1);
+    parts.forEach(part -> merged.merge(part.toBytes()));
+    return merged;
+  }
+}

@@ -1,0 +1,166 @@
+package coref.model;
+
+import static coref.model.Register.company;
+import static coref.model.Register.person;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SummaryTest {
+  private static final Model MODEL = Register.fit(new Register(1).households(200));
+
+  private final Register register = new Register(Register.seed());
+
+  /** Many mentions of a few look-alikes, with ties and rivals, and some strangers. */
+  private List<Mention> jumble(Mention.Type type, int count) {
+    List<String> names =
+        List.of(
+            "John Smith",
+            "Jane Smith",
+            "John A Smith Jr",
+            "Jack Smyth",
+            "Jane Jones Ltd",
+            "Mr John Smith Ltd",
+            "Smith John Two Inc");
+    List<Mention> mentions = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int who = register.random.nextInt(1 + register.random.nextInt(names.size() + 1));
+      Map<String, String> attrs =
+          Map.of(
+              "birth_date",
+              ("1971-04-1" + who / 2).substring(0, 4 + 3 * register.random.nextInt(3)),
+              "identifier",
+              register.random.nextInt(4) == 0 ? register.number() : "1234567" + who / 3,
+              "address",
+              who + " High Street",
+              "associates",
+              register.word() + ";Ann Lee");
+      String name = who < names.size() ? names.get(who) : register.word() + " " + register.word();
+      mentions.add(register.noisy(type, name, attrs));
+    }
+    return mentions;
+  }
+
+  private static byte[] bytes(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  private static Summary copy(Summary summary) {
+    return MODEL.read(new ByteReader(bytes(summary)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyChangeEqualsARecomputationInAnotherOrder(Mention.Type type) {
+    List<Mention> outside = jumble(type, 400);
+    List<Mention> inside = new ArrayList<>();
+    Summary entity = MODEL.empty();
+    for (int step = 0; step < 400; step++) {
+      // Grows to some hundreds and shrinks to nothing, twice.
+      boolean adding =
+          inside.isEmpty()
+              || (!outside.isEmpty()
+                  && register.random.nextInt(10) < (step / 100 % 2 == 0 ? 8 : 2));
+      List<Mention> from = adding ? outside : inside;
+      Collections.shuffle(from, register.random);
+      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + register.random.nextInt(8)));
+      Summary part = Register.sum(MODEL, moving);
+      (adding ? inside : outside).addAll(moving);
+      moving.clear();
+
+      byte[] untouched = bytes(entity);
+      long expected =
+          adding
+              ? entity.score() + part.score() + entity.gain(part)
+              : entity.score() - part.score() - entity.hold(part);
+      assertThat(bytes(entity)).as("after asking").isEqualTo(untouched);
+      if (adding) {
+        entity.add(part);
+      } else {
+        entity.remove(part);
+      }
+
+      Collections.shuffle(inside, register.random);
+      Summary anew = Register.sum(MODEL, inside);
+      assertThat(entity.score()).isEqualTo(expected).isEqualTo(anew.score());
+      assertThat(entity.dissent()).isEqualTo(anew.dissent());
+      assertThat(bytes(entity)).isEqualTo(bytes(anew));
+      assertThat(entity.terms().values().stream().mapToLong(term -> term).sum())
+          .isEqualTo(expected);
+      entity = step % 5 == 0 ? copy(entity) : entity;
+    }
+  }
+
+  @Test
+  void gainIsTheSameFromEitherSide() {
+    for (int i = 0; i < 200; i++) {
+      Summary one = Register.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
+      Summary other = Register.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
+      assertThat(one.gain(other)).isEqualTo(other.gain(one));
+    }
+  }
+
+  @Test
+  void oneMentionScoresZeroAndKeepsItsKeysInAHundredBytes() {
+    for (Mention mention : register.households(30)) {
+      Summary summary = MODEL.summarize(mention);
+      Summary read = copy(summary);
+      assertThat(summary.terms().values()).containsOnly(0L);
+      assertThat(read.score()).isZero();
+      assertThat(bytes(summary).length).isLessThanOrEqualTo(100);
+      assertThat(read.keys()).isEqualTo(summary.keys()).doesNotHaveDuplicates();
+      assertThat(read.nameKey()).isEqualTo(summary.nameKey());
+      assertThat(read.furtherKey()).isEqualTo(summary.furtherKey());
+    }
+  }
+
+  @Test
+  void aPersonAndACompanyNeverMeet() {
+    Summary person =
+        MODEL.summarize(person("Ford", "identifier", "1234567", "address", "1 Mill Lane"));
+    Summary company =
+        MODEL.summarize(company("Ford", "identifier", "1234567", "address", "1 Mill Lane"));
+    assertThat(person.keys()).doesNotContain(company.keys());
+    assertThat(person.gain(company)).isLessThan(-1_000_000L * Model.NAT);
+    assertThatIllegalArgumentException().isThrownBy(() -> person.add(company));
+  }
+
+  /**
+   * Every mention brings new values, and two forms of the name stay level. If a change looked at
+   * all of an entity's values, this would take hours and not seconds.
+   */
+  @Test
+  void aGiantWithEverNewValuesCostsNoMoreForEachMention() {
+    Summary giant = MODEL.empty();
+    long gained = 0;
+    for (int i = 0; i < 200_000; i++) {
+      String name =
+          i % 9 == 8 ? "Maria " + register.word() : i % 2 == 0 ? "Maria Okafor" : "M Okafor";
+      Summary mention =
+          MODEL.summarize(
+              person(
+                  name,
+                  "identifier",
+                  register.number(),
+                  "birth_date",
+                  register.date(),
+                  "address",
+                  register.word()));
+      long gain = giant.gain(mention);
+      giant.add(mention);
+      gained += giant.hold(mention);
+      assertThat(giant.score()).isEqualTo(gained);
+      assertThat(giant.hold(mention)).isEqualTo(gain);
+    }
+    assertThat(copy(giant).score()).isEqualTo(gained);
+  }
+}

@@ -1,0 +1,53 @@
+package coref.model.features;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FeaturesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1971-04-09     | 19710409
+          19710409       | 19710409
+          9/4/1971       | 19710409
+          04/29/1971     | 19710429
+          9th April 1971 | 19710409
+          Apr 9, 1971    | 19710409
+          1971-04-00     | 197104
+          1971           | 1971
+          spring         |
+          """)
+  void datesAreReadInTheUsualLayouts(String text, String digits) {
+    assertThat(Dates.digits(text)).isEqualTo(digits);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a director, born 9 April 1971, of Leeds | 19710409
+          Born on April 9, 1971 in Leeds          | 19710409
+          date of birth: 1971-04, 12 High Street  | 197104
+          born in 1971 at 12 High Street          | 1971
+          born in Leeds. In 1990 she              |
+          a stubborn 1971 campaign                |
+          """)
+  void aDateOfBirthIsFoundInText(String text, String digits) {
+    assertThat(Dates.ofBirth(text)).isEqualTo(digits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "smith,smith,0", "smith,smyth,1", "smith,smiht,1", "smith,mith,1", "smith,smiith,1",
+    "smith,msiht,2", "smith,myth,2", "smith,sxmitxh,2", "smith,jones,3", "smith,sm,3"
+  })
+  void slipsAreCountedUpToALimit(String one, String other, int slips) {
+    assertThat(Typos.between(one, other, 2)).isEqualTo(slips);
+    assertThat(Typos.between(other, one, 1)).isEqualTo(Math.min(slips, 2));
+  }
+}
