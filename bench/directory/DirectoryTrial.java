@@ -77,7 +77,7 @@ public final class DirectoryTrial {
   private void epoch(int day, long from, long to) throws IOException {
     List<Planted> planted = new ArrayList<>();
     corpus.forEach(day, from, to, planted::add);
-    try (EpochWorkers workers = pool.begin(manifest)) {
+    try (EpochWorkers workers = pool.begin(manifest, 0)) {
       workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
@@ -117,7 +117,7 @@ public final class DirectoryTrial {
   private void disk(long mentions) {
     for (String name : TABLES) {
       Table table = new Table(32 + TABLES.indexOf(name), name, Table.Kind.PACKED);
-      try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0))) {
+      try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0), 0)) {
         long rows = workers.run((shard, mail, tally) -> views.get(shard.index()).scan(table, (key, row) -> {
           shard.put(table, key, row);
           tally.add("rows", 1);

@@ -13,6 +13,9 @@ public final class DistributorChildren {
   /** Spark refuses to start in less than 450 MB. A candidate touches little of it. */
   private static final int MIN_HEAP_MB = 512;
 
+  /** Queries go first. Much more, and a busy server would stretch its pauses past a heartbeat's. */
+  private static final int EXECUTOR_NICENESS = 6;
+
   private DistributorChildren() {}
 
   /**
@@ -22,9 +25,10 @@ public final class DistributorChildren {
    */
   public static List<Child> of(NodeConfig node, Class<?> candidateMain) {
     int executorMb = Math.max(MIN_HEAP_MB, node.memoryMb() * EXECUTOR_PERCENT / 100);
-    // A heap that starts small is collected in full, again and again, on its way up.
+    // A heap that starts small is collected in full, again and again, on its way up. Less
+    // inlining halves the compiler's work, which shares the core, and the code is no slower.
     List<String> executorOptions =
-        List.of("-Xms" + executorMb + "m", "-Xmn" + executorMb / 5 + "m");
+        List.of("-Xms" + executorMb + "m", "-Xmn" + executorMb / 5 + "m", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
     // Otherwise Spark searches the network interfaces for an address of its own.
     Map<String, String> environment = Map.of("SPARK_LOCAL_IP", node.address().host());
     return List.of(
@@ -34,7 +38,7 @@ public final class DistributorChildren {
             executorMb,
             executorOptions,
             environment,
-            members -> true),
+            members -> true, EXECUTOR_NICENESS),
         new Child(
             "distributor",
             candidateMain,

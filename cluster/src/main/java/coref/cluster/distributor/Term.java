@@ -23,6 +23,7 @@ final class Term {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
 
   private static final Duration IDLE_POLL = Duration.ofMillis(200);
+  private static final Duration BURST_WINDOW = Duration.ofMillis(400);
   private static final Duration CHORES_EVERY = Duration.ofMillis(500);
 
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
@@ -42,13 +43,13 @@ final class Term {
     Membership members = new Membership(curator);
     Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
     placer =
-        new Placer(curator, leaderZnode, members::get, storage.pointer(), servers.connect(members));
+        new Placer(curator, leaderZnode, members::get, storage.pointer(), servers.connect(members), node.lostAfter().dividedBy(2));
     placer.advance();
     driver = new SparkDriver(node, placer::current);
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(
-            site, driver, placer::loadAhead, new EpochLoop.Settings(retention(node), IDLE_POLL));
+            site, driver, placer::loadAhead, new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
     notices = new Notices(curator, leaderZnode);
   }
 

@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class Placer {
   private static final Logger LOG = LoggerFactory.getLogger(Placer.class);
 
-  /** A node that restarts within this time keeps its shards. */
-  private static final Duration GRACE = Duration.ofSeconds(30);
-
   private static final Duration LOAD_AHEAD_PATIENCE = Duration.ofSeconds(10);
 
   /** After this a move is asked for again. What the node has fetched by then, it keeps. */
@@ -46,25 +43,32 @@ public final class Placer {
   private final Supplier<Members> members;
   private final EpochPointer pointer;
   private final ShardServers servers;
+  private final Duration grace;
   private final Map<String, Long> awaySince = new HashMap<>();
   private final Map<String, Move> moves = new HashMap<>();
   private Set<String> plannedFor = Set.of();
   private Placement stored;
   private volatile Placement current;
 
-  /** Goes on from the stored placement. It can store another while the leader's znode exists. */
+  /**
+   * Goes on from the stored placement. It can store another while the leader's znode exists.
+   *
+   * @param grace a node that returns within this time keeps its shards
+   */
   public Placer(
       CuratorFramework curator,
       String leaderZnode,
       Supplier<Members> members,
       EpochPointer pointer,
-      ShardServers servers)
+      ShardServers servers,
+      Duration grace)
       throws IOException {
     this.curator = curator;
     this.leaderZnode = leaderZnode;
     this.members = members;
     this.pointer = pointer;
     this.servers = servers;
+    this.grace = grace;
     ZooKeepers.ensure(curator, Placements.PATH);
     stored = Placements.decode(ZooKeepers.call(() -> curator.getData().forPath(Placements.PATH)));
     current =
@@ -103,7 +107,7 @@ public final class Placer {
     for (String node : current.byNode(Copies::planned).keySet()) {
       if (now.get(node).filter(member -> !member.live() && !member.draining()).isPresent()) {
         long away = System.nanoTime() - awaySince.computeIfAbsent(node, any -> System.nanoTime());
-        if (away < GRACE.toNanos()) {
+        if (away < grace.toNanos()) {
           expected.add(node);
         }
       }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import com.google.common.collect.Lists;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class Crew {
   private final Supplier<Placement> placement;
   private final Stragglers stragglers;
   private final SortedMap<String, String> executorOf = new TreeMap<>();
+  private final Map<String, Integer> coresOf = new HashMap<>();
   private final Map<String, String> blamed = new HashMap<>();
   private long changedAt = System.nanoTime();
   private Situation situation;
@@ -64,10 +67,11 @@ final class Crew {
     return node.replace('_', '~');
   }
 
-  synchronized void joined(String host, String executor) {
+  synchronized void joined(String host, String executor, int cores) {
     String node = host.replace('~', '_');
     LOG.info("Executor {} joined from {}", executor, node);
     executorOf.put(node, executor);
+    coresOf.put(node, cores);
     stragglers.started(node);
     changedAt = System.nanoTime();
   }
@@ -120,7 +124,7 @@ final class Crew {
   }
 
   /** For each shard its runner, and a second node if there is one. Empty without executors. */
-  synchronized List<List<String>> assignment() {
+  private List<List<String>> assignment() {
     List<String> blameless =
         executorOf.keySet().stream()
             .filter(node -> !blamed.containsKey(executorOf.get(node)))
@@ -135,6 +139,41 @@ final class Crew {
     return assignment;
   }
 
+  synchronized List<String> runners() {
+    return assignment().stream().map(nodes -> nodes.get(0)).toList();
+  }
+
+  /** The ids of the executors that have neither failed in this epoch nor been found slow. */
+  synchronized Set<String> fitExecutors() {
+    Map<String, String> fit = new HashMap<>(executorOf);
+    fit.keySet().removeAll(stragglers.slow());
+    fit.values().removeAll(blamed.keySet());
+    return Set.copyOf(fit.values());
+  }
+
+  /** Deals each runner's shards to its cores. */
+  synchronized Bundles bundleByCore() throws IOException {
+    List<String> runners = runners();
+    if (runners.isEmpty()) {
+      throw new IOException("The last executor has left");
+    }
+    List<List<Integer>> shards = new ArrayList<>();
+    List<String> homes = new ArrayList<>();
+    for (String node : executorOf.keySet()) {
+      List<Integer> own = IntStream.range(0, runners.size()).filter(s -> runners.get(s).equals(node)).boxed().toList();
+      int each = Math.max(1, (own.size() + coresOf.get(node) - 1) / coresOf.get(node));
+      for (List<Integer> bundle : Lists.partition(own, each)) {
+        shards.add(bundle);
+        homes.add(location(node));
+      }
+    }
+    return new Bundles.ByCore(this, shards, homes, runners, fitExecutors());
+  }
+
+  private String location(String node) {
+    return "executor_" + hostOf(node) + "_" + executorOf.get(node);
+  }
+
   /** Where a shard's task may run now, in Spark's notation: see {@link PinnedScheduler}. */
   synchronized List<String> locations(int shard) {
     List<List<String>> assignment = assignment();
@@ -143,7 +182,7 @@ final class Crew {
     }
     List<String> nodes = assignment.get(shard);
     List<String> locations = new ArrayList<>(nodes.stream().map(Crew::hostOf).toList());
-    locations.set(0, "executor_" + locations.get(0) + "_" + executorOf.get(nodes.get(0)));
+    locations.set(0, location(nodes.get(0)));
     return locations;
   }
 }

@@ -17,7 +17,7 @@ final class CrewListener extends SparkListener {
 
   @Override
   public void onExecutorAdded(SparkListenerExecutorAdded event) {
-    crew.joined(event.executorInfo().executorHost(), event.executorId());
+    crew.joined(event.executorInfo().executorHost(), event.executorId(), event.executorInfo().totalCores());
   }
 
   @Override

@@ -13,8 +13,8 @@ import java.io.Serializable;
 record Outcome(int shard, String node, Tally tally, boolean wrote, long bytesSent, long nanos)
     implements Serializable {
 
-  static Outcome of(int shard, String node, ShardTask.Result result, long nanos) {
+  static Outcome of(int shard, String node, ShardTask.Result result) {
     long sent = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
-    return new Outcome(shard, node, result.tally(), !result.writes().isEmpty(), sent, nanos);
+    return new Outcome(shard, node, result.tally(), !result.writes().isEmpty(), sent, result.nanos());
   }
 }

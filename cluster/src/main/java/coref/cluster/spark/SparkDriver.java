@@ -2,6 +2,7 @@ package coref.cluster.spark;
 
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
+import coref.inference.rows.Resolution;
 import coref.store.Manifest;
 import coref.store.epoch.EpochWorkers;
 import java.io.IOException;
@@ -12,6 +13,9 @@ import org.apache.spark.SparkContext;
 
 /** Spark's driver and the executors that have joined it. A JVM has at most one. */
 public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
+  /** Mentions a shard. Such an epoch takes about ten seconds, which is what a failure may waste. */
+  private static final int SMALL_EPOCH = 2_500;
+
   private final SparkContext spark;
   private final Stragglers stragglers = new Stragglers(System::nanoTime);
   private final Crew crew;
@@ -31,9 +35,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   @Override
-  public EpochWorkers begin(Manifest base) {
+  public EpochWorkers begin(Manifest base, long mentions) {
     crew.forgiveAll();
-    return new SparkWorkers(runner, base);
+    Resolution left = base.resolution();
+    long work = (mentions + left.restless()) / base.sharding().shards();
+    return new SparkWorkers(runner, crew, base, left.refit() == null && work <= SMALL_EPOCH);
   }
 
   /** The nodes whose executors have joined. */

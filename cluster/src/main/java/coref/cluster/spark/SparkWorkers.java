@@ -1,7 +1,5 @@
 package coref.cluster.spark;
 
-import coref.cluster.spark.StageRdd.Plan;
-import coref.cluster.spark.StageRdd.ShardPartition;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -12,32 +10,36 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import org.apache.spark.Dependency;
-import org.apache.spark.ShuffleDependency;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One epoch's stages on Spark. Each is one Spark stage, with a task for each shard.
+ * One epoch's stages on Spark.
  *
- * <p>A stage depends on the mail of the one before, and on the writes of all before. Spark is told
- * so, and when a node is lost it runs that node's tasks again from the start of the epoch, on the
- * shards' second nodes. Nobody else's work is repeated.
+ * <p>A large epoch has a task for each shard, and Spark mends whatever fails. A small one has a task
+ * for each core: see {@link Bundles}. If that fails, its stages so far are run again, which gives
+ * what they gave before, so the caller never knows.
  */
 final class SparkWorkers implements EpochWorkers {
+  private static final Logger LOG = LoggerFactory.getLogger(SparkWorkers.class);
 
-  /** A finished stage, and which shards it changed. */
-  private record Finished(StageOutput output, Dependency<?> shuffle, BitSet wrote, boolean sent) {}
+  /** After this many tries with a task for each core, the epoch is treated as a large one. */
+  private static final int TRIES_BY_CORE = 2;
 
   private final StageRunner runner;
+  private final Crew crew;
   private final Manifest base;
-  private final List<ShuffleDependency<?, ?, ?>> shuffles = new ArrayList<>();
-  private final List<Finished> finished = new ArrayList<>();
+  private final List<Stage> stages = new ArrayList<>();
   private final List<StageReport> reports = new ArrayList<>();
+  private int triesByCore;
+  private Lineage lineage;
 
-  SparkWorkers(StageRunner runner, Manifest base) {
+  SparkWorkers(StageRunner runner, Crew crew, Manifest base, boolean small) {
     this.runner = runner;
+    this.crew = crew;
     this.base = base;
+    this.triesByCore = small ? TRIES_BY_CORE : 0;
   }
 
   @Override
@@ -48,58 +50,44 @@ final class SparkWorkers implements EpochWorkers {
   @Override
   public Tally run(Stage stage) {
     long began = System.nanoTime();
-    List<StageOutput> earlier = finished.stream().map(Finished::output).toList();
-    boolean hasMail = !finished.isEmpty() && finished.get(finished.size() - 1).sent();
-    Plan plan = new Plan(stage, sharding(), runner.nextNumber(), earlier, hasMail);
-    var shuffle = runner.prepare(plan, partitions(), inputs(hasMail));
-    shuffles.add(shuffle);
-
-    Tally tally = new Tally();
-    BitSet wrote = new BitSet();
-    long sent = 0;
-    long[] nanos = new long[sharding().shards()];
-    for (Outcome outcome : fill(stage, shuffle)) {
-      tally.add(outcome.tally());
-      wrote.set(outcome.shard(), outcome.wrote());
-      sent += outcome.bytesSent();
-      nanos[outcome.shard()] = outcome.nanos();
-    }
-    StageOutput output = new StageOutput(plan.number(), shuffle.shuffleHandle(), nanos.length);
-    finished.add(new Finished(output, shuffle, wrote, sent > 0));
-    reports.add(StageReport.of(stage.name(), System.nanoTime() - began, nanos, sent));
-    return tally;
-  }
-
-  private List<ShardPartition> partitions() {
-    List<ShardPartition> partitions = new ArrayList<>();
-    for (int shard = 0; shard < sharding().shards(); shard++) {
-      BitSet wroteIn = new BitSet();
-      for (int stage = 0; stage < finished.size(); stage++) {
-        wroteIn.set(stage, finished.get(stage).wrote().get(shard));
-      }
-      partitions.add(new ShardPartition(shard, base.segments().get(shard), wroteIn));
-    }
-    return partitions;
-  }
-
-  private List<Dependency<?>> inputs(boolean hasMail) {
-    List<Dependency<?>> inputs = new ArrayList<>();
-    for (int stage = 0; stage < finished.size(); stage++) {
-      if (!finished.get(stage).wrote().isEmpty() || (hasMail && stage == finished.size() - 1)) {
-        inputs.add(finished.get(stage).shuffle());
-      }
-    }
-    return inputs;
-  }
-
-  private List<Outcome> fill(Stage stage, ShuffleDependency<Integer, Object, Object> shuffle) {
+    stages.add(stage);
+    List<Outcome> outcomes;
     try {
-      return runner.fill(stage.name(), shuffle);
+      outcomes = catchUp();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new UncheckedIOException(new InterruptedIOException("Stopped in " + stage.name()));
+    }
+    long[] nanos = outcomes.stream().mapToLong(Outcome::nanos).toArray();
+    long sent = outcomes.stream().mapToLong(Outcome::bytesSent).sum();
+    reports.add(StageReport.of(stage.name(), System.nanoTime() - began, nanos, sent));
+    Tally tally = new Tally();
+    outcomes.forEach(outcome -> tally.add(outcome.tally()));
+    return tally;
+  }
+
+  /** Runs the stages that the lineage lacks, as a rule only the last, and returns how that went. */
+  private List<Outcome> catchUp() throws IOException, InterruptedException {
+    while (true) {
+      if (lineage == null) {
+        crew.awaitExecutors();
+        Bundles bundles = triesByCore-- > 0 ? crew.bundleByCore() : new Bundles.ByShard(crew, sharding().shards());
+        lineage = new Lineage(runner, base, bundles);
+      }
+      try {
+        List<Outcome> outcomes = lineage.extend(stages.get(lineage.length()));
+        if (lineage.length() == stages.size()) {
+          return outcomes;
+        }
+      } catch (IOException e) {
+        if (triesByCore < 0) {
+          throw e;
+        }
+        LOG.warn("Running the epoch's {} stages so far again. {}", stages.size(), e.getMessage());
+        close();
+      }
     }
   }
 
@@ -110,6 +98,9 @@ final class SparkWorkers implements EpochWorkers {
 
   @Override
   public void close() {
-    shuffles.forEach(runner::discard);
+    if (lineage != null) {
+      lineage.discard();
+      lineage = null;
+    }
   }
 }

@@ -9,37 +9,35 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.shuffle.ShuffleHandle;
 import scala.Product2;
-import scala.Tuple2;
 import scala.collection.Iterator;
 
 /**
- * What a stage left in Spark's shuffle. Partition {@code s} has the packets to shard {@code s}, and
- * one more partition has each task's writes. There a task on another node can read them, and if
- * they are lost Spark knows how to compute them again.
+ * What a stage left in Spark's shuffle. Partition {@code t} has the packets to the shards of task
+ * {@code t}, and one more partition has the writes. There a task on another node can read them, and
+ * if they are lost Spark knows how to compute them again.
  */
-record StageOutput(int stage, ShuffleHandle shuffle, int shards) implements Serializable {
+record StageOutput(int stage, ShuffleHandle shuffle, int tasks) implements Serializable {
 
-  static int partitions(int shards) {
-    return shards + 1;
+  /** A record of the last partition. */
+  record Written(int shard, Writes writes) implements Serializable {}
+
+  static int writesPartition(int tasks) {
+    return tasks;
   }
 
-  /** One task's output, each piece with its partition. */
-  static List<Product2<Integer, Object>> records(List<Packet> packets, Writes writes, int shards) {
-    List<Product2<Integer, Object>> records = new ArrayList<>();
-    packets.forEach(packet -> records.add(new Tuple2<>(packet.to(), packet)));
-    if (!writes.isEmpty()) {
-      records.add(new Tuple2<>(shards, writes));
-    }
-    return records;
+  /** The packets to the calling task's shards. */
+  List<Packet> packets(TaskContext task) {
+    return read(Packet.class, 0, tasks, task.partitionId(), task);
   }
 
-  List<Packet> packetsTo(int shard, TaskContext task) {
-    return read(Packet.class, 0, shards, shard, task);
-  }
-
-  /** Only for a shard that wrote something. */
+  /** The writes of one of the calling task's shards, which must have written something. */
   Writes writesOf(int shard, TaskContext task) {
-    return read(Writes.class, shard, shard + 1, shards, task).get(0);
+    int self = task.partitionId();
+    return read(Written.class, self, self + 1, writesPartition(tasks), task).stream()
+        .filter(written -> written.shard() == shard)
+        .findAny()
+        .orElseThrow()
+        .writes();
   }
 
   private <T> List<T> read(

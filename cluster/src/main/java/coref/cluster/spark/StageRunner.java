@@ -3,7 +3,7 @@ package coref.cluster.spark;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.spark.StageRdd.Plan;
-import coref.cluster.spark.StageRdd.ShardPartition;
+import coref.cluster.spark.StageRdd.ShardInput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,11 +56,12 @@ final class StageRunner {
 
   /** The shuffle that the stage will fill. It has to be {@link #discard}ed. */
   ShuffleDependency<Integer, Object, Object> prepare(
-      Plan plan, List<ShardPartition> shards, List<Dependency<?>> inputs) {
+      Plan plan, List<List<ShardInput>> tasks, Bundles bundles, List<Dependency<?>> dependencies) {
+    spark.setInterruptOnCancel(true);
     spark.setCallSite(plan.stage().name());
     return new ShuffleDependency<>(
-        new StageRdd(spark, inputs, plan, shards, crew),
-        new HashPartitioner(StageOutput.partitions(shards.size())),
+        new StageRdd(spark, dependencies, plan, tasks, bundles),
+        new HashPartitioner(StageOutput.writesPartition(tasks.size()) + 1),
         spark.env().serializer(),
         Option.empty(),
         Option.empty(),
@@ -72,22 +73,22 @@ final class StageRunner {
   }
 
   /** Returns each shard's outcome, in order. */
-  List<Outcome> fill(String stage, ShuffleDependency<Integer, Object, Object> shuffle)
+  List<Outcome> fill(String stage, ShuffleDependency<Integer, Object, Object> shuffle, Bundles bundles)
       throws IOException, InterruptedException {
     running = stage;
     try {
       for (int attempt = 1; ; attempt++) {
         crew.awaitExecutors();
-        List<List<String>> assignment = crew.assignment();
+        List<String> runners = bundles.runners();
         try {
-          await(spark.submitMapStage(shuffle));
+          await(spark.submitMapStage(shuffle), bundles);
           List<Outcome> outcomes = ((StageRdd) (Object) shuffle.rdd()).outcomes();
-          stragglers.observe(assignment, outcomes);
+          stragglers.observe(runners, outcomes);
           return outcomes;
         } catch (ExecutionException | TimeoutException e) {
           String why = e.getMessage().lines().findFirst().orElse("");
-          if (attempt == ATTEMPTS) {
-            throw new IOException("Stage %s failed %d times: %s".formatted(stage, attempt, why), e);
+          if (attempt == ATTEMPTS || !bundles.areViable()) {
+            throw new IOException("Stage %s failed: %s".formatted(stage, why), e);
           }
           LOG.warn("Stage {} failed, and is submitted again: {}", stage, why);
         }
@@ -97,12 +98,12 @@ final class StageRunner {
     }
   }
 
-  private void await(SimpleFutureAction<?> job)
+  private void await(SimpleFutureAction<?> job, Bundles bundles)
       throws ExecutionException, TimeoutException, InterruptedException {
     PinnedScheduler scheduler = (PinnedScheduler) spark.taskScheduler();
     CompletableFuture<?> done = FutureConverters.asJava(job).toCompletableFuture();
     try {
-      for (Duration idle = Duration.ZERO; idle.compareTo(IDLE_LIMIT) < 0; ) {
+      for (Duration idle = Duration.ZERO; idle.compareTo(IDLE_LIMIT) < 0 && bundles.areViable(); ) {
         try {
           done.get(POLL.toMillis(), MILLISECONDS);
           return;
@@ -111,7 +112,7 @@ final class StageRunner {
         }
       }
       throw new TimeoutException(
-          "No executor is left for some of its tasks. Faults: " + crew.faults());
+          "Some of its tasks have no executor in good order. Faults: " + crew.faults());
     } finally {
       if (!done.isDone()) {
         job.cancel();

@@ -45,13 +45,13 @@ final class Stragglers {
     coldFor.put(node, WARM_UP_STAGES);
   }
 
-  /** Takes note of a stage: for each shard, the nodes that it was given to and how it went. */
-  synchronized void observe(List<List<String>> assignment, List<Outcome> outcomes) {
+  /** Takes note of a stage: for each shard, the node that it was given to and how it went. */
+  synchronized void observe(List<String> runners, List<Outcome> outcomes) {
     long[] sorted = outcomes.stream().mapToLong(Outcome::nanos).sorted().toArray();
     double limit = LATE_FACTOR * sorted[sorted.length / 2];
     Map<String, LongSummaryStatistics> tasksOf = new HashMap<>();
-    for (int shard = 0; shard < assignment.size(); shard++) {
-      String runner = assignment.get(shard).get(0);
+    for (int shard = 0; shard < runners.size(); shard++) {
+      String runner = runners.get(shard);
       Outcome outcome = outcomes.get(shard);
       // Another node gets a task only after it has waited, or run, for a long time.
       long nanos =

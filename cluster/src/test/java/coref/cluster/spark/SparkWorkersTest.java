@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,18 @@ class SparkWorkersTest {
   @TempDir static Path dir;
   private static SparkRig rig;
   private static List<Map<String, Long>> expected;
+
+  /** A small epoch has a task for each core, and a large one for each shard. */
+  enum Size {
+    SMALL(0),
+    LARGE(1_000_000);
+
+    final long mentions;
+
+    Size(long mentions) {
+      this.mentions = mentions;
+    }
+  }
 
   private enum Fault {
     KILLED,
@@ -87,7 +100,7 @@ class SparkWorkersTest {
   static void start() throws IOException {
     Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
     try (PoolWorkers pool = new PoolWorkers(site, 1)) {
-      expected = epoch(pool, GOSSIP);
+      expected = epoch(pool, Size.SMALL, GOSSIP);
     }
     site.segments().close();
     site.storage().close();
@@ -104,24 +117,26 @@ class SparkWorkersTest {
     rig.close();
   }
 
-  @Test
-  void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile() throws Exception {
-    try (EpochWorkers workers = rig.driver.begin(BASE)) {
+  @ParameterizedTest
+  @EnumSource
+  void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile(Size size) throws Exception {
+    try (EpochWorkers workers = rig.driver.begin(BASE, size.mentions)) {
       workers.run(GOSSIP);
       assertThat(shuffleFiles()).isNotEmpty();
       assertThat(workers.reports())
           .singleElement()
           .satisfies(report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * Long.BYTES));
     }
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(rig.driver, size, GOSSIP)).isEqualTo(expected);
     while (!shuffleFiles().isEmpty()) {
       Thread.sleep(100);
     }
   }
 
-  @Test
-  void tasksRunOnTheHoldersOfTheirShards() {
-    try (EpochWorkers workers = rig.driver.begin(BASE)) {
+  @ParameterizedTest
+  @EnumSource
+  void tasksRunOnTheHoldersOfTheirShards(Size size) {
+    try (EpochWorkers workers = rig.driver.begin(BASE, size.mentions)) {
       for (int stage = 0; stage < STAGES; stage++) {
         List<byte[]> nodes = workers.run(new WhereAmI()).notes();
         for (int shard = 0; shard < SHARDS; shard++) {
@@ -131,41 +146,46 @@ class SparkWorkersTest {
     }
   }
 
-  @Test
-  void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
+  @ParameterizedTest
+  @EnumSource(names = "LARGE")
+  void theLossOfBothHoldersOfAShardChangesNothing(Size size) throws Exception {
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
         .isEqualTo(expected);
   }
 
-  @Test
-  void aPausedExecutorChangesNothing() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.PAUSED, Set.of("node_1")))).isEqualTo(expected);
+  @ParameterizedTest
+  @EnumSource
+  void aPausedExecutorChangesNothing(Size size) throws Exception {
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.PAUSED, Set.of("node_1")))).isEqualTo(expected);
     rig.kill("node_1");
   }
 
-  @Test
-  void aTaskThatNeverEndsIsOvertakenOnTheSecondHolder() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
+  @ParameterizedTest
+  @EnumSource(names = "LARGE")
+  void aTaskThatNeverEndsIsOvertakenOnTheSecondHolder(Size size) throws Exception {
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
   }
 
-  @Test
-  void aNodeWhoseTasksFailIsPassedOver() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.THROWS, Set.of("node_0")))).isEqualTo(expected);
+  @ParameterizedTest
+  @EnumSource
+  void aNodeWhoseTasksFailIsPassedOver(Size size) throws Exception {
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.THROWS, Set.of("node_0")))).isEqualTo(expected);
   }
 
-  @Test
-  void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = "SMALL")
+  void aStageThatFailsEverywhereFailsTheEpochWithItsCause(Size size) throws Exception {
     Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
-    assertThatThrownBy(() -> epoch(rig.driver, broken))
+    assertThatThrownBy(() -> epoch(rig.driver, size, broken))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("No space left");
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(rig.driver, size, GOSSIP)).isEqualTo(expected);
   }
 
-  private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)
+  private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Size size, Stage middle)
       throws IOException {
     List<Map<String, Long>> tallies = new ArrayList<>();
-    try (EpochWorkers workers = factory.begin(BASE)) {
+    try (EpochWorkers workers = factory.begin(BASE, size.mentions)) {
       for (int stage = 0; stage < STAGES; stage++) {
         tallies.add(workers.run(stage == FAULTY_STAGE ? middle : GOSSIP).sums());
       }

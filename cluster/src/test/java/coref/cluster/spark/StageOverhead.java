@@ -18,7 +18,7 @@ final class StageOverhead {
 
   private StageOverhead() {}
 
-  /** Arguments: a folder, nodes, shards, epochs, then Spark's NAME=VALUE or executors' -OPTION. */
+  /** Arguments: a folder, nodes, shards, epochs, then any of large, spark.NAME=VALUE, -JVM_OPTION. */
   public static void main(String[] args) throws Exception {
     int shards = Integer.parseInt(args[2]);
     List<String> extras = List.of(args).subList(4, args.length);
@@ -29,6 +29,7 @@ final class StageOverhead {
         .forEach(pair -> settings.put(pair[0], pair[1]));
     try (SparkRig rig =
         new SparkRig(Path.of(args[0]), Integer.parseInt(args[1]), shards, settings)) {
+      long mentions = extras.contains("large") ? Integer.MAX_VALUE : 0;
       rig.startExecutors(
           extras.stream().filter(extra -> extra.startsWith("-")).toArray(String[]::new));
       for (int done = 0; done < Integer.parseInt(args[3]); done += EPOCHS_A_LINE) {
@@ -36,7 +37,7 @@ final class StageOverhead {
         long driver = cpuMillis(ProcessHandle.current());
         long executor = executorCpuMillis(rig);
         for (int epoch = 0; epoch < EPOCHS_A_LINE; epoch++) {
-          try (EpochWorkers workers = rig.driver.begin(Manifest.empty(shards, 0))) {
+          try (EpochWorkers workers = rig.driver.begin(Manifest.empty(shards, 0), mentions)) {
             for (int stage = 0; stage < STAGES; stage++) {
               workers.run(new Gossip(2 * shards));
             }

@@ -9,8 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StragglersTest {
-  private static final List<List<String>> ASSIGNMENT =
-      List.of("a", "a", "b", "b", "c", "c").stream().map(List::of).toList();
+  private static final List<String> RUNNERS = List.of("a", "a", "b", "b", "c", "c");
 
   private long now;
   private final Stragglers stragglers = new Stragglers(() -> now);
@@ -56,12 +55,12 @@ class StragglersTest {
 
   private void stage(long... millis) {
     stragglers.observe(
-        ASSIGNMENT,
+        RUNNERS,
         IntStream.range(0, millis.length)
             .mapToObj(
                 s ->
                     new Outcome(
-                        s, ASSIGNMENT.get(s).get(0), new Tally(), false, 0, millis[s] * 1_000_000))
+                        s, RUNNERS.get(s), new Tally(), false, 0, millis[s] * 1_000_000))
             .toList());
   }
 }

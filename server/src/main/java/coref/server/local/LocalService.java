@@ -74,7 +74,7 @@ public final class LocalService implements AutoCloseable {
             site,
             workers,
             candidate -> load(server, candidate, shards),
-            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1)));
+            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1), Duration.ZERO));
     parts.register(epochs::close);
 
     Gateway gateway =

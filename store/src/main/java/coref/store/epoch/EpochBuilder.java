@@ -52,7 +52,7 @@ final class EpochBuilder {
     models.saveFor(epoch);
     Source source = LogSource.between(base.cut(), cut);
     boolean refit = refitRequests > base.refitRequests();
-    try (EpochWorkers workers = factory.begin(base)) {
+    try (EpochWorkers workers = factory.begin(base, cut.mentionsSince(base.cut()))) {
       Distributor.Outcome outcome =
           site.host(() -> resolver.resolve(workers, base.resolution(), source, refit));
       Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));

@@ -35,10 +35,11 @@ public final class EpochLoop implements AutoCloseable {
   /**
    * @param retention how long a snapshot is kept after the next one was published
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
+   * @param burstWindow how long the log must grow slowly before it is cut; zero where epochs are cheap
    */
-  public record Settings(Duration retention, Duration idlePoll) {
+  public record Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
     public static final Settings DEFAULT =
-        new Settings(Duration.ofMinutes(10), Duration.ofMillis(250));
+        new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
   }
 
   /**
@@ -123,6 +124,7 @@ public final class EpochLoop implements AutoCloseable {
         && refitRequests == base.refitRequests()) {
       return false;
     }
+    cut = Bursts.awaitEnd(storage.log(), cut, settings.burstWindow());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests);

@@ -10,8 +10,8 @@ import java.util.List;
 public interface EpochWorkers extends Workers, AutoCloseable {
   /** A thread pool, or Spark. */
   interface Factory {
-    /** Workers whose shards start as those of this snapshot. */
-    EpochWorkers begin(Manifest base) throws IOException;
+    /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
+    EpochWorkers begin(Manifest base, long mentions) throws IOException;
   }
 
   /** The stages so far. */

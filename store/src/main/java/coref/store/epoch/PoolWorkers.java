@@ -35,7 +35,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
   }
 
   @Override
-  public EpochWorkers begin(Manifest base) {
+  public EpochWorkers begin(Manifest base, long mentions) {
     return new Attempt(base);
   }
 

@@ -114,7 +114,7 @@ final class CompactionBench {
   }
 
   private long epoch(int count) throws IOException {
-    try (EpochWorkers workers = local.workers.begin(manifest)) {
+    try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       workers.run((shard, mail, tally) -> add(shard, count));
       Tally tally = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
       manifest =

@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class EpochLoopTest {
   private static final Table IDS = new Table(0, "ids", Table.Kind.TEXT);
   private static final EpochLoop.Settings SETTINGS =
-      new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2));
+      new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2), Duration.ZERO);
 
   @TempDir Path folder;
   private LocalSite local;

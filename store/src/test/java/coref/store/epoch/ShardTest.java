@@ -63,7 +63,7 @@ final class ShardTest {
   }
 
   private void epoch(int stages, Compactor.Limits limits, Consumer<Shard> work) throws IOException {
-    try (EpochWorkers workers = local.workers.begin(manifest)) {
+    try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       for (int stage = 0; stage < stages; stage++) {
         workers.run(
             (shard, mail, tally) -> {

@@ -1,0 +1,33 @@
+package coref.store.epoch;
+
+import coref.store.Cut;
+import coref.store.IngestLog;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Lets a burst of mentions arrive before the log is cut. An epoch that began with a day's first
+ * request would cost seconds however little it held, and the rest of the day would wait for it.
+ */
+final class Bursts {
+  /** More than this in one window is a burst. A steady feed stays below, and waits one window. */
+  static final int MENTIONS_A_WINDOW = 1_000;
+
+  static final int MOST_WINDOWS = 20;
+
+  private Bursts() {}
+
+  /** The first cut after the one given that was preceded by a quiet window, or the last allowed. */
+  static Cut awaitEnd(IngestLog log, Cut cut, Duration window)
+      throws IOException, InterruptedException {
+    for (int windows = 0; windows < MOST_WINDOWS && !window.isZero(); windows++) {
+      Thread.sleep(window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      if (cut.mentionsSince(before) <= MENTIONS_A_WINDOW) {
+        break;
+      }
+    }
+    return cut;
+  }
+}
