@@ -28,7 +28,11 @@ public final class DistributorChildren {
     // A heap that starts small is collected in full, again and again, on its way up. Less
     // inlining halves the compiler's work, which shares the core, and the code is no slower.
     List<String> executorOptions =
-        List.of("-Xms" + executorMb + "m", "-Xmn" + executorMb / 5 + "m", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+        List.of(
+            "-Xms" + executorMb + "m",
+            "-Xmn" + executorMb / 5 + "m",
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000");
     // Otherwise Spark searches the network interfaces for an address of its own.
     Map<String, String> environment = Map.of("SPARK_LOCAL_IP", node.address().host());
     return List.of(
@@ -38,7 +42,8 @@ public final class DistributorChildren {
             executorMb,
             executorOptions,
             environment,
-            members -> true, EXECUTOR_NICENESS),
+            members -> true,
+            EXECUTOR_NICENESS),
         new Child(
             "distributor",
             candidateMain,

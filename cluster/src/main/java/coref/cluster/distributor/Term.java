@@ -43,13 +43,22 @@ final class Term {
     Membership members = new Membership(curator);
     Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
     placer =
-        new Placer(curator, leaderZnode, members::get, storage.pointer(), servers.connect(members), node.lostAfter().dividedBy(2));
+        new Placer(
+            curator,
+            leaderZnode,
+            members::get,
+            storage.pointer(),
+            servers.connect(members),
+            node.lostAfter().dividedBy(2));
     placer.advance();
     driver = new SparkDriver(node, placer::current);
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(
-            site, driver, placer::loadAhead, new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
+            site,
+            driver,
+            placer::loadAhead,
+            new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
     notices = new Notices(curator, leaderZnode);
   }
 

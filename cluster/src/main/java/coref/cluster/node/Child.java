@@ -23,7 +23,13 @@ public record Child(
     Predicate<Members> wanted,
     int niceness) {
 
-  public Child(String name, Class<?> main, int heapMb, List<String> jvmOptions, Map<String, String> environment, Predicate<Members> wanted) {
+  public Child(
+      String name,
+      Class<?> main,
+      int heapMb,
+      List<String> jvmOptions,
+      Map<String, String> environment,
+      Predicate<Members> wanted) {
     this(name, main, heapMb, jvmOptions, environment, wanted, 0);
   }
 

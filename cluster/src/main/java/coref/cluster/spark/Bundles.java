@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 /**
  * Which shards each Spark task runs, for the length of an epoch.
  *
- * <p>With a task for each shard, Spark can move any one of them to the shard's second holder. But an
- * exchange then has a block for each pair of shards, and in a small epoch that is most of the cost.
- * With a task for each core there are far fewer. No other node holds all the shards of such a task,
- * so when its executor fails, the epoch has to begin again.
+ * <p>With a task for each shard, Spark can move any one of them to the shard's second holder. But
+ * an exchange then has a block for each pair of shards, and in a small epoch that is most of the
+ * cost. With a task for each core there are far fewer. No other node holds all the shards of such a
+ * task, so when its executor fails, the epoch has to begin again.
  */
 sealed interface Bundles {
   /** For each task, its shards. */
@@ -54,7 +54,11 @@ sealed interface Bundles {
    * @param fit the executors that were in good order then
    */
   record ByCore(
-      Crew crew, List<List<Integer>> shards, List<String> homes, List<String> runners, Set<String> fit)
+      Crew crew,
+      List<List<Integer>> shards,
+      List<String> homes,
+      List<String> runners,
+      Set<String> fit)
       implements Bundles {
 
     @Override

@@ -2,6 +2,7 @@ package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Lists;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Placement.Copies;
 import coref.cluster.placement.Runners;
@@ -14,9 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import com.google.common.collect.Lists;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -160,7 +160,11 @@ final class Crew {
     List<List<Integer>> shards = new ArrayList<>();
     List<String> homes = new ArrayList<>();
     for (String node : executorOf.keySet()) {
-      List<Integer> own = IntStream.range(0, runners.size()).filter(s -> runners.get(s).equals(node)).boxed().toList();
+      List<Integer> own =
+          IntStream.range(0, runners.size())
+              .filter(s -> runners.get(s).equals(node))
+              .boxed()
+              .toList();
       int each = Math.max(1, (own.size() + coresOf.get(node) - 1) / coresOf.get(node));
       for (List<Integer> bundle : Lists.partition(own, each)) {
         shards.add(bundle);

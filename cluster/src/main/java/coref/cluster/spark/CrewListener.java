@@ -17,7 +17,8 @@ final class CrewListener extends SparkListener {
 
   @Override
   public void onExecutorAdded(SparkListenerExecutorAdded event) {
-    crew.joined(event.executorInfo().executorHost(), event.executorId(), event.executorInfo().totalCores());
+    crew.joined(
+        event.executorInfo().executorHost(), event.executorId(), event.executorInfo().totalCores());
   }
 
   @Override

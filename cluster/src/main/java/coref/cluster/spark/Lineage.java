@@ -52,7 +52,9 @@ final class Lineage {
     List<StageOutput> earlier = finished.stream().map(Finished::output).toList();
     boolean hasMail = !finished.isEmpty() && finished.get(length() - 1).sent();
     List<List<ShardInput>> tasks =
-        bundles.shards().stream().map(shards -> shards.stream().map(this::inputOf).toList()).toList();
+        bundles.shards().stream()
+            .map(shards -> shards.stream().map(this::inputOf).toList())
+            .toList();
     Plan plan = new Plan(stage, runner.nextNumber(), taskOf, tasks.size(), earlier, hasMail);
     var shuffle = runner.prepare(plan, tasks, bundles, dependencies(hasMail));
     shuffles.add(shuffle);

@@ -15,6 +15,7 @@ record Outcome(int shard, String node, Tally tally, boolean wrote, long bytesSen
 
   static Outcome of(int shard, String node, ShardTask.Result result) {
     long sent = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
-    return new Outcome(shard, node, result.tally(), !result.writes().isEmpty(), sent, result.nanos());
+    return new Outcome(
+        shard, node, result.tally(), !result.writes().isEmpty(), sent, result.nanos());
   }
 }

@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One epoch's stages on Spark.
  *
- * <p>A large epoch has a task for each shard, and Spark mends whatever fails. A small one has a task
- * for each core: see {@link Bundles}. If that fails, its stages so far are run again, which gives
- * what they gave before, so the caller never knows.
+ * <p>A large epoch has a task for each shard, and Spark mends whatever fails. A small one has a
+ * task for each core: see {@link Bundles}. If that fails, its stages so far are run again, which
+ * gives what they gave before, so the caller never knows.
  */
 final class SparkWorkers implements EpochWorkers {
   private static final Logger LOG = LoggerFactory.getLogger(SparkWorkers.class);
@@ -73,7 +73,10 @@ final class SparkWorkers implements EpochWorkers {
     while (true) {
       if (lineage == null) {
         crew.awaitExecutors();
-        Bundles bundles = triesByCore-- > 0 ? crew.bundleByCore() : new Bundles.ByShard(crew, sharding().shards());
+        Bundles bundles =
+            triesByCore-- > 0
+                ? crew.bundleByCore()
+                : new Bundles.ByShard(crew, sharding().shards());
         lineage = new Lineage(runner, base, bundles);
       }
       try {

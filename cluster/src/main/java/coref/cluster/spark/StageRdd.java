@@ -70,7 +70,9 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
 
   @Override
   public Partition[] getPartitions() {
-    return IntStream.range(0, tasks.size()).mapToObj(i -> new Task(i, tasks.get(i))).toArray(Partition[]::new);
+    return IntStream.range(0, tasks.size())
+        .mapToObj(i -> new Task(i, tasks.get(i)))
+        .toArray(Partition[]::new);
   }
 
   /** Spark asks anew for each attempt, also when it computes lost output again. */
@@ -89,12 +91,15 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
     List<Product2<Integer, Object>> output = new ArrayList<>();
     for (ShardInput shard : ((Task) partition).shards()) {
       ShardTask.Result result =
-          new ShardTask(plan.stage(), new Sharding(plan.taskOf().length), shard.index(), shard.base())
+          new ShardTask(
+                  plan.stage(), new Sharding(plan.taskOf().length), shard.index(), shard.base())
               .run(
                   worker.site(),
                   earlierWrites(shard, worker.writes(), context),
                   mail.stream().filter(packet -> packet.to() == shard.index()).toList());
-      result.packets().forEach(packet -> output.add(new Tuple2<>(plan.taskOf()[packet.to()], packet)));
+      result
+          .packets()
+          .forEach(packet -> output.add(new Tuple2<>(plan.taskOf()[packet.to()], packet)));
       if (!result.writes().isEmpty()) {
         worker.writes().put(plan.number(), shard.index(), result.writes());
         var written = new StageOutput.Written(shard.index(), result.writes());
@@ -108,7 +113,10 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
   private List<Writes> earlierWrites(ShardInput shard, WritesCache cache, TaskContext context) {
     return shard.wroteIn().stream()
         .mapToObj(plan.earlier()::get)
-        .map(output -> cache.get(output.stage(), shard.index(), () -> output.writesOf(shard.index(), context)))
+        .map(
+            output ->
+                cache.get(
+                    output.stage(), shard.index(), () -> output.writesOf(shard.index(), context)))
         .toList();
   }
 

@@ -73,7 +73,8 @@ final class StageRunner {
   }
 
   /** Returns each shard's outcome, in order. */
-  List<Outcome> fill(String stage, ShuffleDependency<Integer, Object, Object> shuffle, Bundles bundles)
+  List<Outcome> fill(
+      String stage, ShuffleDependency<Integer, Object, Object> shuffle, Bundles bundles)
       throws IOException, InterruptedException {
     running = stage;
     try {

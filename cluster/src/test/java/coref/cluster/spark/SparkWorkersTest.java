@@ -24,10 +24,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real executors, which fail in the middle of an epoch. The thread pool says what is right. */
 @Timeout(180)
@@ -156,20 +156,23 @@ class SparkWorkersTest {
   @ParameterizedTest
   @EnumSource
   void aPausedExecutorChangesNothing(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.PAUSED, Set.of("node_1")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.PAUSED, Set.of("node_1"))))
+        .isEqualTo(expected);
     rig.kill("node_1");
   }
 
   @ParameterizedTest
   @EnumSource(names = "LARGE")
   void aTaskThatNeverEndsIsOvertakenOnTheSecondHolder(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.ENDLESS, Set.of("node_2"))))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
   @EnumSource
   void aNodeWhoseTasksFailIsPassedOver(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.THROWS, Set.of("node_0")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, size, new Faulty(Fault.THROWS, Set.of("node_0"))))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -182,8 +185,8 @@ class SparkWorkersTest {
     assertThat(epoch(rig.driver, size, GOSSIP)).isEqualTo(expected);
   }
 
-  private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Size size, Stage middle)
-      throws IOException {
+  private static List<Map<String, Long>> epoch(
+      EpochWorkers.Factory factory, Size size, Stage middle) throws IOException {
     List<Map<String, Long>> tallies = new ArrayList<>();
     try (EpochWorkers workers = factory.begin(BASE, size.mentions)) {
       for (int stage = 0; stage < STAGES; stage++) {

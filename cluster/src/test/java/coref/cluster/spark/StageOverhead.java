@@ -18,7 +18,9 @@ final class StageOverhead {
 
   private StageOverhead() {}
 
-  /** Arguments: a folder, nodes, shards, epochs, then any of large, spark.NAME=VALUE, -JVM_OPTION. */
+  /**
+   * Arguments: a folder, nodes, shards, epochs, then any of large, spark.NAME=VALUE, -JVM_OPTION.
+   */
   public static void main(String[] args) throws Exception {
     int shards = Integer.parseInt(args[2]);
     List<String> extras = List.of(args).subList(4, args.length);

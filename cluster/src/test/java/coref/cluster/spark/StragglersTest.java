@@ -58,9 +58,7 @@ class StragglersTest {
         RUNNERS,
         IntStream.range(0, millis.length)
             .mapToObj(
-                s ->
-                    new Outcome(
-                        s, RUNNERS.get(s), new Tally(), false, 0, millis[s] * 1_000_000))
+                s -> new Outcome(s, RUNNERS.get(s), new Tally(), false, 0, millis[s] * 1_000_000))
             .toList());
   }
 }

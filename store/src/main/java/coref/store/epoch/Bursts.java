@@ -1,5 +1,7 @@
 package coref.store.epoch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.store.Cut;
 import coref.store.IngestLog;
 import java.io.IOException;
@@ -15,7 +17,19 @@ final class Bursts {
 
   static final int MOST_WINDOWS = 20;
 
+  private static final int EPOCH_TO_WAIT = 25;
+  private static final int WINDOWS_FOR_A_RETRY = 4;
+
   private Bursts() {}
+
+  /**
+   * Waits after an epoch for the feeds that it kept out, which try again every second or so. The
+   * longer it took, the likelier there are some, and the less a wait matters.
+   */
+  static void awaitRefused(Duration epoch, Duration window) throws InterruptedException {
+    long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
+    MILLISECONDS.sleep(Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()));
+  }
 
   /** The first cut after the one given that was preceded by a quiet window, or the last allowed. */
   static Cut awaitEnd(IngestLog log, Cut cut, Duration window)

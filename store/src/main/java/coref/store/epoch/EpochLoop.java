@@ -35,7 +35,8 @@ public final class EpochLoop implements AutoCloseable {
   /**
    * @param retention how long a snapshot is kept after the next one was published
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
-   * @param burstWindow how long the log must grow slowly before it is cut; zero where epochs are cheap
+   * @param burstWindow how long the log must grow slowly before it is cut; zero where epochs are
+   *     cheap
    */
   public record Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
     public static final Settings DEFAULT =
@@ -137,6 +138,7 @@ public final class EpochLoop implements AutoCloseable {
         next.report().millis(),
         next.resolution().mentions(),
         next.resolution().entities());
+    Bursts.awaitRefused(Duration.ofMillis(next.report().millis()), settings.burstWindow());
     return true;
   }
 
