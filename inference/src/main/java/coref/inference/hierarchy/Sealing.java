@@ -20,7 +20,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Sealing {
   /** An entity of up to this many parts is left as it is. */
-  public static final int MOST_PARTS = 48;
+  public static final int MOST_PARTS = 20;
 
   private static final int MOST_SUB_ENTITIES = 8;
   private static final int MOST_KEYS = 512;

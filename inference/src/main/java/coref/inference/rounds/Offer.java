@@ -15,13 +15,13 @@ import java.util.List;
  * key is a vote, and a rare key a strong one.
  */
 record Offer(Context context) implements Stage {
-  private static final int CANDIDATES = 5;
+  private static final int CANDIDATES = 10;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
   private static final double LEAST_SHARE = 0.2;
 
-  /** The votes of two keys that few others hold. */
-  private static final double CLOSE = 1;
+  /** The vote of one key that four entities hold. */
+  private static final double CLOSE = 0.5;
 
   private static final Comparator<Pair> BY_CANDIDATE_RAREST_FIRST =
       Comparator.comparingLong(Pair::candidate)

@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 /** Tells the key index how an entity's keys have changed, and by which it looks for candidates. */
 record Postings(Context context, Mail mail) {
   /** A key is rare if no more entities than this hold it. */
-  private static final int RARE = 4;
+  private static final int RARE = 8;
 
   private static final int ADDS = 1;
   private static final int REMOVES = 2;
