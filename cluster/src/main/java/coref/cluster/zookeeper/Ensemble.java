@@ -109,10 +109,12 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
     return size() / 2 + 1;
   }
 
+  /** The id comes from the address: a voter that was replaced may still be running under its own. */
   public Ensemble with(Address node) {
-    long id = byId.lastKey();
+    long hash = node.toString().hashCode();
+    long id;
     do {
-      id = id % MAX_ID + 1;
+      id = VOTERS + 1 + Math.floorMod(hash++, MAX_ID - VOTERS);
     } while (byId.containsKey(id));
     SortedMap<Long, Address> voters = new TreeMap<>(byId);
     voters.put(id, node);

@@ -1,5 +1,8 @@
 package coref.cluster.zookeeper;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -28,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Registration implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final long CHECK_EVERY_MILLIS = 1_000;
+  private static final int SEEDS_ASKED = 8;
   private static final long GOODBYE_MILLIS = 500;
 
   private final NodeConfig node;
@@ -93,7 +97,9 @@ public final class Registration implements AutoCloseable {
   }
 
   private void askPeersForVoters() {
-    Set<Address> peers = new HashSet<>(node.seeds());
+    List<Address> seeds = new ArrayList<>(node.seeds());
+    Collections.shuffle(seeds);
+    Set<Address> peers = new HashSet<>(seeds.subList(0, Math.min(seeds.size(), SEEDS_ASKED)));
     peers.addAll(ensemble.voters());
     peers.remove(node.address());
     for (NodeStatus peer :
