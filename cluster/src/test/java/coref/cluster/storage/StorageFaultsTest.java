@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.stream.Stream;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +37,7 @@ class StorageFaultsTest {
 
   /**
    * Nodes 0, 1 and 2 alone hold an epoch, a mention and a blob. Then 2 returns with an older disk,
-   * beside 3 and 4, which never saw them. That is a quorum, and plain ZooKeeper would forget them.
+   * beside 3 and 4, which never saw them. That is a quorum, and plain ZooKeeper would forget them. Node 0 returns with corrupt entries, which leaves one good copy.
    */
   @Test
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
@@ -58,6 +60,7 @@ class StorageFaultsTest {
       rig.kill(0, 1, 2);
       DurableFiles.deleteTree(Path.of(rig.node(2).dir()));
       Files.move(oldCopy, Path.of(rig.node(2).dir()));
+      corruptBlobs(rig.node(0));
       rig.start(2, 3, 4);
       for (NodeConfig node : rig.cluster.nodes().subList(2, 5)) {
         Rig.await("a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
@@ -68,8 +71,13 @@ class StorageFaultsTest {
       assertThat(Rig.retry(storage.pointer()::latest)).isEqualTo(next);
       rig.awaitBookies(rig.cluster.nodes());
       Rig.await("the refill", () -> client.health().allCopiesThere());
-      rig.kill(0, 1);
-      assertAllThere(storage);
+      rig.kill(1);
+      for (int other : new int[] {0, 2}) {
+        long bookie = rig.pid(other, "bookie");
+        Rig.signal("STOP", bookie);
+        assertAllThere(storage);
+        Rig.signal("CONT", bookie);
+      }
     }
   }
 
@@ -170,6 +178,20 @@ class StorageFaultsTest {
     new ProcessBuilder("cp", "-a", rig.node(node).dir(), copy.toString()).start().waitFor();
     Rig.signal("CONT", group);
     return copy;
+  }
+
+  /** Changes the blobs' text wherever the bookie has it, and nothing around it. */
+  private static void corruptBlobs(NodeConfig node) throws IOException {
+    int changed = 0;
+    try (Stream<Path> tree = Files.walk(node.path("bookie"))) {
+      for (Path file : tree.filter(it -> it.toString().matches(".*\\.(txn|log)")).toList()) {
+        String before = Files.readString(file, ISO_8859_1);
+        String after = before.replaceAll("(m\\d)\\1{7}", "corrupt!corrupt!");
+        Files.writeString(file, after, ISO_8859_1);
+        changed += before.equals(after) ? 0 : 1;
+      }
+    }
+    assertThat(changed).isPositive();
   }
 
   private static String lastLogLine(NodeConfig node) throws IOException {

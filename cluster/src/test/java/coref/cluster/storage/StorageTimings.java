@@ -40,10 +40,15 @@ final class StorageTimings {
     try (Rig rig = new Rig(dir, 600)) {
       rig.up(NODES);
       StorageTimings timings = new StorageTimings(rig);
-      timings.idle();
-      timings.queries();
-      timings.appends();
-      timings.blobs(dir);
+      for (String part : args) {
+        switch (part) {
+          case "idle" -> timings.idle();
+          case "queries" -> timings.queries();
+          case "appends" -> timings.appends();
+          case "blobs" -> timings.blobs(dir);
+          default -> System.err.println(part + ": expected idle, queries, appends or blobs");
+        }
+      }
     } finally {
       DurableFiles.deleteTree(dir);
     }
