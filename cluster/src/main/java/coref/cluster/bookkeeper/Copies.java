@@ -43,10 +43,11 @@ final class Copies implements Runnable {
     this.rebuild = new Rebuild(ledgers, bookie, node.lostAfter());
   }
 
+  /** Returns when the bookie should be started again. */
   @Override
   public void run() {
     try {
-      while (true) {
+      while (!refill.replacedDamage()) {
         try {
           step(membership.get());
         } catch (IOException e) {
@@ -54,6 +55,7 @@ final class Copies implements Runnable {
         }
         Thread.sleep(STEP_MILLIS);
       }
+      LOG.error("Replaced corrupt entries: check the disk. Restarting, to empty the read cache");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -70,7 +72,7 @@ final class Copies implements Runnable {
     if (refill.step() > 0) {
       rebuild.checkAllAgain();
     }
-    if (!refilled && refill.complete()) {
+    if (!refilled && refill.complete() && !refill.replacedDamage()) {
       census.setRefilling(node.address(), false);
       refilled = true;
       LOG.info("This bookie has every entry that it should");

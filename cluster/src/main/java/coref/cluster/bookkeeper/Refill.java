@@ -1,5 +1,6 @@
 package coref.cluster.bookkeeper;
 
+import org.apache.bookkeeper.bookie.BookieException;
 import coref.cluster.zookeeper.ZooKeepers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -40,6 +41,7 @@ final class Refill {
 
   private boolean scrubbing;
   private boolean failed;
+  private boolean replacedDamage;
 
   Refill(Ledgers ledgers, LocalBookie bookie) {
     this.ledgers = ledgers;
@@ -55,6 +57,11 @@ final class Refill {
   /** Whether the last step left nothing unchecked but unfinished ledgers. */
   boolean complete() {
     return !failed;
+  }
+
+  /** Whether it has written over a damaged entry, which the bookie's read cache may still hold. */
+  boolean replacedDamage() {
+    return replacedDamage;
   }
 
   /** Tries each unchecked ledger, and returns how many entries it copied. */
@@ -101,12 +108,13 @@ final class Refill {
     int copied = 0;
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
-      if (holders.remove(bookie.id()) && !has(id, entry, digests)) {
+      if (holders.remove(bookie.id()) && !(scrubbing ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
         if (bookie.server().getBookie().isReadOnly()) {
           throw new IOException("this bookie takes no entries now");
         }
         byte[] intact = fetch(id, entry, holders, digests);
         bookie.storage().setMasterKey(id, DigestManager.generateMasterKey(password));
+        replacedDamage |= isIndexed(id, entry);
         bookie.storage().addEntry(Unpooled.wrappedBuffer(intact));
         copied++;
       }
@@ -114,11 +122,12 @@ final class Refill {
     return copied;
   }
 
-  private boolean has(long ledger, long entry, DigestManager digests) {
+  private boolean isIndexed(long ledger, long entry) throws IOException, BookieException {
+    return bookie.storage().ledgerExists(ledger) && bookie.storage().entryExists(ledger, entry);
+  }
+
+  private boolean isIntact(long ledger, long entry, DigestManager digests) {
     try {
-      if (!scrubbing) {
-        return bookie.storage().entryExists(ledger, entry);
-      }
       ByteBuf stored = bookie.storage().getEntry(ledger, entry);
       try {
         digests.verifyDigestAndReturnData(entry, stored);
