@@ -1,5 +1,7 @@
 package coref.cluster.bookkeeper;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.cluster.node.Address;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -8,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.BKException.Code;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.discover.RegistrationClient;
 import org.apache.bookkeeper.net.BookieId;
@@ -18,6 +22,7 @@ import org.apache.bookkeeper.versioning.Versioned;
 public final class Census {
   static final String REFILLING = "/coref/refilling";
 
+  private static final long PING_MILLIS = 1_000;
   private static final int READ_AT_ONCE = 256;
 
   private final Ledgers ledgers;
@@ -31,13 +36,33 @@ public final class Census {
     return needed().stream().filter(it -> bookiesOf(it).contains(LocalBookie.id(node))).count();
   }
 
-  /** The nodes whose bookies are up, and have not yet checked that they lack nothing. */
-  public List<Address> refilling() throws IOException {
-    Set<BookieId> up = bookiesUp();
+  /** The nodes of those bookies that have not yet checked that they lack nothing. */
+  public List<Address> refilling(Set<BookieId> bookies) throws IOException {
     return ZooKeepers.call(() -> ledgers.zooKeeper().getChildren(REFILLING, false)).stream()
         .map(Address::parse)
-        .filter(node -> up.contains(LocalBookie.id(node)))
+        .filter(node -> bookies.contains(LocalBookie.id(node)))
         .toList();
+  }
+
+  /** The bookies that answer now. A dead one stays registered for some seconds. */
+  public Set<BookieId> answering() throws IOException {
+    Set<BookieId> answered = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    for (BookieId bookie : bookiesUp()) {
+      CompletableFuture<Integer> answer = new CompletableFuture<>();
+      ledgers
+          .client()
+          .getClientCtx()
+          .getBookieClient()
+          .getBookieInfo(
+              bookie, /* requested= */ 0, (code, info, context) -> answer.complete(code), null);
+      asked.add(
+          answer
+              .completeOnTimeout(Code.TimeoutException, PING_MILLIS, MILLISECONDS)
+              .thenApply(code -> code == Code.OK && answered.add(bookie)));
+    }
+    Ledgers.await(CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new)));
+    return answered;
   }
 
   void setRefilling(Address node, boolean refilling) throws IOException {
@@ -53,9 +78,8 @@ public final class Census {
         });
   }
 
-  /** How many ledgers count on a bookie that is down. */
-  public long shortOfCopies() throws IOException {
-    Set<BookieId> up = bookiesUp();
+  /** How many ledgers count on a bookie other than these. */
+  public long shortOfCopies(Set<BookieId> up) throws IOException {
     return needed().stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count();
   }
 

@@ -1,6 +1,5 @@
 package coref.cluster.bookkeeper;
 
-import org.apache.bookkeeper.bookie.BookieException;
 import coref.cluster.zookeeper.ZooKeepers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -108,7 +108,8 @@ final class Refill {
     int copied = 0;
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
-      if (holders.remove(bookie.id()) && !(scrubbing ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
+      if (holders.remove(bookie.id())
+          && !(scrubbing ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
         if (bookie.server().getBookie().isReadOnly()) {
           throw new IOException("this bookie takes no entries now");
         }

@@ -3,6 +3,7 @@ package coref.cluster.storage;
 import coref.cluster.bookkeeper.Census;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Secret;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.store.Blobs;
@@ -12,6 +13,7 @@ import coref.store.Storage;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.CuratorFramework;
 
 /** One process's handle on the cluster's storage. Thread-safe. */
@@ -71,7 +73,13 @@ public final class ClusterStorage implements Storage {
 
   /** Reads every ledger's metadata and asks every voter: not for a hot path. */
   public StorageHealth health() throws IOException {
-    Map<Address, VoterStatus> voters = VoterStatus.askAll(Ensemble.known(node), node.secret());
+    Census census = new Census(ledgers.get());
+    Ensemble ensemble = Ensemble.known(node);
+    Secret secret = node.secret();
+    // At the same time, since a silent node keeps each of the two waiting.
+    var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, secret));
+    var up = census.answering();
+    Map<Address, VoterStatus> voters = asked.join();
     Optional<Map.Entry<Address, VoterStatus>> leader =
         voters.entrySet().stream()
             .filter(voter -> voter.getValue().leads())
@@ -79,12 +87,11 @@ public final class ClusterStorage implements Storage {
     voters
         .values()
         .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
-    Census census = new Census(ledgers.get());
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
         voters.keySet().stream().map(Address::toString).sorted().toList(),
-        census.shortOfCopies(),
-        census.refilling().stream().map(Address::toString).sorted().toList());
+        census.shortOfCopies(up),
+        census.refilling(up).stream().map(Address::toString).sorted().toList());
   }
 
   @Override

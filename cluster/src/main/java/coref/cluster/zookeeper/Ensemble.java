@@ -109,7 +109,9 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
     return size() / 2 + 1;
   }
 
-  /** The id comes from the address: a voter that was replaced may still be running under its own. */
+  /**
+   * The id comes from the address: a voter that was replaced may still be running under its own.
+   */
   public Ensemble with(Address node) {
     long hash = node.toString().hashCode();
     long id;

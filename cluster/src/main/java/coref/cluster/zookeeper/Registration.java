@@ -1,8 +1,5 @@
 package coref.cluster.zookeeper;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,7 +10,10 @@ import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.cluster.node.StatusPort;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;

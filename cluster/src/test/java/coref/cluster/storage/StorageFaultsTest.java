@@ -1,9 +1,8 @@
 package coref.cluster.storage;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.stream.Stream;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +37,8 @@ class StorageFaultsTest {
 
   /**
    * Nodes 0, 1 and 2 alone hold an epoch, a mention and a blob. Then 2 returns with an older disk,
-   * beside 3 and 4, which never saw them. That is a quorum, and plain ZooKeeper would forget them. Node 0 returns with corrupt entries, which leaves one good copy.
+   * beside 3 and 4, which never saw them. That is a quorum, and plain ZooKeeper would forget them.
+   * Node 0 returns with corrupt entries, which leaves one good copy.
    */
   @Test
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {

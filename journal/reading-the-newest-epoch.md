@@ -1,0 +1,36 @@
+# Reading the newest epoch: a round for each request, or a lease
+
+## The problem
+
+No request may be answered from an older epoch than one that any client has seen (promise 3). A ZooKeeper read can be
+stale even after `sync`, so a gateway needs a transaction that a quorum logged after the request began. At 2,000 queries a
+second that is a lot of fsyncs on five nodes that have one core each, and other work to do.
+
+## Both designs
+
+- **Rounds.** Each request waits for a round that began after it did. Concurrent requests share one.
+- **Lease.** A round that finds the pointer at rest is good for 300 ms, and is renewed in the background. The distributor
+  marks the pointer as moving, waits 330 ms, and publishes. Meanwhile gateways fall back to rounds.
+
+They are the same code: the first is `LatestEpoch.LEASE` set to zero. `bench/storage queries` has eight gateways
+read 250 times a second each, with an epoch every 5 s. Five local nodes, on a 32-core Xeon VM at 2.3 GHz that was
+shared with other work (load 60 to 65), so the CPU time is the better figure.
+
+| | p50 | p99 | CPU of each voter |
+| --- | --- | --- | --- |
+| rounds | 2.1 ms | 13.6 ms | 426 ms a second |
+| lease | under 0.01 ms | 8.0 ms | 46 ms a second |
+| no queries | | | 10 ms a second |
+
+Rounds would take 43% of the core on five nodes. The lease was kept. It costs each epoch 330 ms of waiting, which is why it
+is not longer. By our count of rounds, most of the remaining 46 ms is spent while the pointer is moving.
+
+A lease that gateways give back early would spare the wait, but the distributor would have to track every gateway, and a dead
+one would cost the full term anyway. It was not built.
+
+## A silent voter
+
+A session leaves a silent voter only after two thirds of its timeout: 6.7 s of a 10 s session. The gateways attached to it would
+fail queries for that long, and issue 4 allows none to fail. So a gateway holds two sessions, on disjoint halves of the voters,
+and repeats a round on the other after 100 ms. With each follower's node paused in turn, none of 64,000 reads failed and the
+slowest took 114 ms. With the leader paused, reads failed for about 4 s (8,060 of them), of which 3 s is `syncLimit`.

@@ -1,0 +1,49 @@
+# A voter that may have an old disk
+
+## The problem
+
+ZooKeeper assumes that a disk never forgets. Let A, B and C log a write while D and E are away. C is restored from a
+snapshot of its disk, and A and B go down. C, D and E are a quorum, elect a leader without the write, and later make A and B
+drop it. The write may be an epoch, or the position of acknowledged mentions.
+
+Yet after a loss of power on every node the cluster must return by itself, when no voter is running that could vouch for another.
+
+## Options
+
+Only the last was built. The others were rejected by argument.
+
+| | why not |
+| --- | --- |
+| Count starts, on the disk and in the cluster | A copy taken while the node runs has the current count. It looks exactly like a crash |
+| Compare inode numbers or change times | Catches `cp`, but not a snapshot of the block device |
+| Rejoin as an observer, and be promoted by `reconfig` | That needs a running quorum, so nothing returns from a loss of power |
+| Copy the newest peer's files before starting | Replication of our own |
+| **Let ZooKeeper elect, and refuse a leader that the others do not vouch for** | Sometimes waits where plain ZooKeeper would go on |
+
+Every start is treated as an old disk. A write that this voter acknowledged is on two of the other four, so any three of them
+include a holder. `CautiousPeer` asks the others for their last transaction, and follows (or leads) only if the elected leader
+is behind none of at least three. A leader can do nothing until a quorum has connected to it, so this is enough. The rule is
+in `Witnesses`; the election, the copying and the log remain ZooKeeper's.
+
+Witnesses that have just started may be old themselves. Then all four are awaited, and after 15 s three that are not empty
+will do. Without that limit, one dead voter and a loss of power would keep the cluster down for good. With it, a write is lost
+only when all three of its disks are old or absent. Founding a cluster is the same rule: five empty voters hear each other.
+
+**The price.** With two voters down, a third that restarts waits for one of them, though its disk is most likely fine.
+`--set trust-disk=true` is the operator's way out.
+
+`StorageFaultsTest.anOldDiskMakesNoQuorumAndIsRefilled` plays the scene above with real processes.
+
+## Replacing voters
+
+The process of ZooKeeper's leader changes the voters (`Steward`), so that needs no election of its own. A newcomer is added
+as a full voter at once: it is only one more voter with an empty disk, which the rule above already covers. Every node keeps the
+list of voters in a file, and asks other supervisors while ZooKeeper is out of reach, so a cluster outlives all of its seeds.
+
+## What went wrong
+
+- No voter was ever replaced in the first version: "Reconfig is disabled", although the settings enabled it. A `QuorumPeer`
+  reads that flag when it is constructed, and we constructed ours before the settings were parsed. The drain test found it.
+- A newcomer first took the highest id plus one. After the ensemble shrank, that could be the id of a voter that was cut off and
+  still running, and the leader would have counted two machines as one. Found by reading; ids now come from the address.
+- The bookie listened on every interface although it was given an address. The test that connects to each port found it.
