@@ -34,9 +34,7 @@ def pause_role(scene, node, role):
 def block_role(scene, node, role):
     """The role's own ports hear nothing from other nodes, while the rest of its node is well."""
     process = PROCESS_OF.get(role, role)
-    ports = scene.expect(
-        f"the {role} listens", lambda: [port for _, port, owner in node.listening() if owner == process]
-    )
+    ports = scene.expect(f"the {role} listens", lambda: node.ports_of(process))
     with scene.cluster.network.dropping((scene.cluster.others(node), [node], ports)):
         yield
 

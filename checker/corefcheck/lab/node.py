@@ -91,6 +91,9 @@ class Node:
         )
         return sorted({(protocol, int(port), roles[int(pid)]) for protocol, port, pid in sockets if int(pid) in roles})
 
+    def ports_of(self, role):
+        return [port for _, port, owner in self.listening() if owner == role]
+
     def save_logs(self):
         """Copies the logs off the disk, before that is lost."""
         if (self.folder / "logs").exists():
