@@ -1,22 +1,25 @@
 package coref.store.answers;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UCharacterCategory;
+import com.ibm.icu.lang.UScript;
+import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Transliterator;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /**
  * Splits text into words without case, accents or script. The directory's rows depend on it, so it
  * stays apart from the model's normalisation, which may change with any model.
+ *
+ * <p>It asks ICU about characters, never the JVM, whose Unicode grows with each release. A mention
+ * that is filed on one JVM has to be found under the same words when it is taken out on another.
  */
 final class Words {
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;
-  private static final Pattern MARKS = Pattern.compile("\\p{Mn}");
-  private static final Pattern THREE_HAN = Pattern.compile("\\p{IsHan}{3}");
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
 
   /** Loaded on first need, since that takes most of a second. */
@@ -31,7 +34,7 @@ final class Words {
   static List<String> of(String text) {
     List<String> words = new ArrayList<>();
     for (String word :
-        split(isAscii(text) ? text : Normalizer.normalize(text, Normalizer.Form.NFKC))) {
+        split(isAscii(text) ? text : Normalizer2.getNFKCInstance().normalize(text))) {
       if (isAscii(word)) {
         words.add(word);
       } else {
@@ -67,8 +70,8 @@ final class Words {
       if (isApostrophe(c)) {
         continue;
       }
-      if (Character.isLetterOrDigit(c) || isMark(c)) {
-        word.appendCodePoint(Character.toLowerCase(c));
+      if (UCharacter.isLetterOrDigit(c) || isMark(c)) {
+        word.appendCodePoint(UCharacter.toLowerCase(c));
       } else if (!word.isEmpty()) {
         words.add(word.toString());
         word.setLength(0);
@@ -85,18 +88,20 @@ final class Words {
   }
 
   private static boolean isMark(int c) {
-    int type = Character.getType(c);
-    return type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK;
+    int type = UCharacter.getType(c);
+    return type == UCharacterCategory.NON_SPACING_MARK
+        || type == UCharacterCategory.COMBINING_SPACING_MARK;
   }
 
   private static String latin(String word) {
     String latin = LATIN.get(word);
     if (latin == null) {
-      latin = MARKS.matcher(Normalizer.normalize(word, Normalizer.Form.NFD)).replaceAll("");
+      latin = withoutAccents(word);
       if (!isAscii(latin)) {
         latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
       }
-      if (THREE_HAN.matcher(word).matches()) {
+      if (word.codePointCount(0, word.length()) == 3
+          && word.codePoints().allMatch(c -> UScript.getScript(c) == UScript.HAN)) {
         // A surname and a given name, which pinyin writes as one word: "Deng Xiaolan".
         latin = latin.replaceFirst(" (\\w+)$", "$1");
       }
@@ -108,6 +113,16 @@ final class Words {
       }
     }
     return latin;
+  }
+
+  private static String withoutAccents(String word) {
+    StringBuilder bare = new StringBuilder();
+    Normalizer2.getNFDInstance()
+        .normalize(word)
+        .codePoints()
+        .filter(c -> UCharacter.getType(c) != UCharacterCategory.NON_SPACING_MARK)
+        .forEach(bare::appendCodePoint);
+    return bare.toString();
   }
 
   private static boolean isAscii(String text) {

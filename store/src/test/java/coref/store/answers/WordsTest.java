@@ -1,0 +1,26 @@
+package coref.store.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.Hashes;
+import org.junit.jupiter.api.Test;
+
+final class WordsTest {
+  @Test
+  void aLetterThatIsNewerThanTheJvmIsALetter() {
+    assertThat(Words.of("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
+  }
+
+  /**
+   * Stored counts are taken back under the words that they were added under. If this fails, as it
+   * may with another ICU, the directories of existing snapshots no longer match their mentions.
+   */
+  @Test
+  void theWordsOfATextNeverChange() {
+    long hash = 0;
+    for (int c = 0; c < 0x32400; c += 13) {
+      hash = Hashes.of(hash, Hashes.of(String.join(" ", Words.of("a" + Character.toString(c)))));
+    }
+    assertThat(hash).isEqualTo(508146568620227220L);
+  }
+}
