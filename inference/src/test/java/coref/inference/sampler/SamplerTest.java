@@ -73,7 +73,9 @@ final class SamplerTest {
     assertThat(entities.partition().stream().filter(entity -> entity.length >= 10)).hasSize(6);
   }
 
-  /** The distance is about 0.01 by chance alone; dropping any one proposal ratio triples it. */
+  /**
+   * Chance leaves a distance of about 0.004; without any one of the proposal ratios, 0.01 or more.
+   */
   @ParameterizedTest
   @ValueSource(doubles = {3, 10})
   void visitsPartitionsAtTheirExactProbabilities(double temperature) {
@@ -83,7 +85,7 @@ final class SamplerTest {
     }
     double total = exact.values().stream().mapToDouble(weight -> weight).sum();
 
-    int sweeps = 400_000;
+    int sweeps = 1_200_000;
     OwnedEntities entities = singletons(HANDFUL);
     Sampler sampler = new Sampler(entities, Tactics.STANDARD, People.seed(), new Effort());
     Map<String, Integer> visits = new HashMap<>();
@@ -97,9 +99,8 @@ final class SamplerTest {
       double seen = visits.getOrDefault(partition, 0) / (double) sweeps;
       distance += Math.abs(seen - exact.get(partition) / total) / 2;
     }
-    System.out.println("distance " + distance);
     assertThat(Collections.max(exact.values()) / total).as("a spread-out target").isLessThan(0.5);
-    assertThat(distance).isLessThan(0.015);
+    assertThat(distance).isLessThan(0.008);
   }
 
   @Test
