@@ -129,9 +129,11 @@ final class Crew {
         executorOf.keySet().stream()
             .filter(node -> !blamed.containsKey(executorOf.get(node)))
             .toList();
+    // When most fail, the cause is not in them. Moving their shards would only add to the trouble.
+    boolean sharedFault = 2 * blameless.size() <= executorOf.size();
     Situation now =
         new Situation(
-            placement.get(), blameless.isEmpty() ? nodes() : blameless, stragglers.slow());
+            placement.get(), sharedFault ? nodes() : blameless, stragglers.slow());
     if (!now.equals(situation)) {
       situation = now;
       assignment = now.assign();

@@ -33,6 +33,7 @@ final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
 
   private static final int ATTEMPTS = 3;
+  private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Well over {@code spark.locality.wait}: a job in which no task ran for this long is stuck. */
@@ -92,6 +93,7 @@ final class StageRunner {
             throw new IOException("Stage %s failed: %s".formatted(stage, why), e);
           }
           LOG.warn("Stage {} failed, and is submitted again: {}", stage, why);
+          MILLISECONDS.sleep(PAUSE.toMillis() * attempt);
         }
       }
     } finally {
