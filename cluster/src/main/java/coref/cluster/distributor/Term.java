@@ -29,12 +29,17 @@ final class Term {
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
   private static final int MAX_FAILED_EPOCHS = 3;
 
+  /** From a snapshot's retirement until the bookies have given back its space. */
+  private static final Duration COLLECTION = Duration.ofMinutes(5);
+
   private final NodeConfig node;
   private final String leaderZnode;
   private final Placer placer;
   private final SparkDriver driver;
   private final EpochLoop epochs;
   private final Notices notices;
+  private long healthyAt = System.nanoTime();
+  private boolean sharedFault;
 
   Term(NodeConfig node, CuratorFramework curator, String leaderZnode, Candidate.Connector servers)
       throws IOException {
@@ -70,9 +75,7 @@ final class Term {
   void serve() throws InterruptedException {
     Thread loop = new Thread(this::runEpochs, "epochs");
     loop.start();
-    while (loop.isAlive()
-        && !driver.isStopped()
-        && epochs.status().failuresInARow() < MAX_FAILED_EPOCHS) {
+    while (loop.isAlive() && !driver.isStopped() && !shouldMakeWay()) {
       try {
         notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
         placer.advance();
@@ -83,6 +86,21 @@ final class Term {
       MILLISECONDS.sleep(CHORES_EVERY.toMillis());
     }
     LOG.warn("Resigning: {}", status());
+  }
+
+  /**
+   * When the executors fail, as they do when the disks are full, a new leader would fare no better.
+   * It would also start the retention anew, and so put off the collection that frees the disks.
+   */
+  private boolean shouldMakeWay() {
+    int failures = epochs.status().failuresInARow();
+    if (failures == 0) {
+      sharedFault = false;
+      healthyAt = System.nanoTime();
+    }
+    sharedFault |= driver.hasSharedFault();
+    Duration patience = sharedFault ? retention(node).plus(COLLECTION) : Duration.ZERO;
+    return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > patience.toNanos();
   }
 
   private void runEpochs() {

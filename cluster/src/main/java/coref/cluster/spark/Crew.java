@@ -125,20 +125,26 @@ final class Crew {
 
   /** For each shard its runner, and a second node if there is one. Empty without executors. */
   private List<List<String>> assignment() {
-    List<String> blameless =
-        executorOf.keySet().stream()
-            .filter(node -> !blamed.containsKey(executorOf.get(node)))
-            .toList();
-    // When most fail, the cause is not in them. Moving their shards would only add to the trouble.
-    boolean sharedFault = 2 * blameless.size() <= executorOf.size();
     Situation now =
-        new Situation(
-            placement.get(), sharedFault ? nodes() : blameless, stragglers.slow());
+        new Situation(placement.get(), hasSharedFault() ? nodes() : blameless(), stragglers.slow());
     if (!now.equals(situation)) {
       situation = now;
       assignment = now.assign();
     }
     return assignment;
+  }
+
+  private List<String> blameless() {
+    return executorOf.keySet().stream()
+        .filter(node -> !blamed.containsKey(executorOf.get(node)))
+        .toList();
+  }
+
+  /**
+   * When most fail, the cause is not in them. Moving their shards would only add to the trouble.
+   */
+  synchronized boolean hasSharedFault() {
+    return !executorOf.isEmpty() && 2 * blameless().size() <= executorOf.size();
   }
 
   synchronized List<String> runners() {

@@ -57,6 +57,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     return runner.running();
   }
 
+  /** Whether tasks have failed on most executors in the latest attempt at an epoch. */
+  public boolean hasSharedFault() {
+    return crew.hasSharedFault();
+  }
+
   /** Whether Spark has given up, as it does after an error of its own. */
   public boolean isStopped() {
     return spark.isStopped();

@@ -5,6 +5,7 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.store.epoch.Site;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import org.apache.spark.executor.CoarseGrainedExecutorBackend;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
@@ -18,7 +19,7 @@ public final class SparkExecutor {
   public SparkExecutor(NodeConfig node, Site site) throws IOException {
     this.node = node;
     SparkSettings.applyToExecutor(node);
-    Worker.install(node.id(), site);
+    Worker.install(node.id(), site, Path.of(node.dir()));
   }
 
   /** Runs tasks until the driver lets go of it. */

@@ -89,6 +89,7 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
     List<Packet> mail =
         plan.hasMail() ? plan.earlier().get(plan.earlier().size() - 1).packets(context) : List.of();
     List<Product2<Integer, Object>> output = new ArrayList<>();
+    long bytes = 0;
     for (ShardInput shard : ((Task) partition).shards()) {
       ShardTask.Result result =
           new ShardTask(
@@ -105,8 +106,11 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
         var written = new StageOutput.Written(shard.index(), result.writes());
         output.add(new Tuple2<>(StageOutput.writesPartition(plan.tasks()), written));
       }
-      outcomes.add(Outcome.of(shard.index(), worker.node(), result));
+      Outcome outcome = Outcome.of(shard.index(), worker.node(), result);
+      outcomes.add(outcome);
+      bytes += outcome.bytesSent() + result.writes().bytes().length;
     }
+    worker.requireRoom(bytes);
     return asScala(output.iterator());
   }
 

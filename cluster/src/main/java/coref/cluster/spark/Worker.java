@@ -1,18 +1,31 @@
 package coref.cluster.spark;
 
+import coref.store.DiskReserve;
 import coref.store.epoch.Site;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 
 /** What a task finds in the executor that it runs in. */
-record Worker(String node, Site site, WritesCache writes, StallGuard stallGuard) {
+record Worker(String node, Site site, WritesCache writes, StallGuard stallGuard, Path folder) {
   /** Spark gives a task no other way to reach its process. */
   private static volatile Worker instance;
 
-  static void install(String node, Site site) {
+  static void install(String node, Site site, Path folder) {
     WritesCache writes = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
-    instance = new Worker(node, site, writes, new StallGuard());
+    instance = new Worker(node, site, writes, new StallGuard(), folder);
   }
 
   static Worker ofThisProcess() {
     return instance;
+  }
+
+  /** Fails the task if its output would not fit on the disk. */
+  void requireRoom(long bytes) {
+    try {
+      DiskReserve.require(folder, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

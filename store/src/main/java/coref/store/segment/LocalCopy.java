@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import coref.store.Blobs;
+import coref.store.DiskReserve;
 import coref.store.Segment;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,6 +96,7 @@ final class LocalCopy {
     if (fresh == null) {
       Path fetched = SegmentFolder.temporaryBeside(file);
       try {
+        DiskReserve.require(file.getParent(), segment.bytes());
         blobs.fetch(segment.blob(), fetched);
         fresh = mapIfIntact(fetched);
         if (fresh == null) {

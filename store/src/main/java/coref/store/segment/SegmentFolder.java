@@ -3,6 +3,7 @@ package coref.store.segment;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.Blobs;
+import coref.store.DiskReserve;
 import coref.store.Manifest;
 import coref.store.Segment;
 import java.io.IOException;
@@ -111,7 +112,7 @@ public final class SegmentFolder implements AutoCloseable {
     }
     try {
       int checksum;
-      try (OutputStream out = Files.newOutputStream(file)) {
+      try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
         SegmentWriter writer = new SegmentWriter(out, true);
         contents.writeTo(writer);
         if (writer.isEmpty()) {

@@ -1,0 +1,44 @@
+package coref.store;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+
+/**
+ * Keeps files that can be made again from taking the last of a disk. An epoch fills every node's at
+ * the same moment, and ZooKeeper, which stops when it cannot write, would take the queries with it.
+ */
+public final class DiskReserve {
+  private static final long BYTES = 128 << 20;
+  private static final int CHECK_EVERY_BYTES = 4 << 20;
+
+  private DiskReserve() {}
+
+  /** Fails unless so many bytes can be written to the folder and leave the reserve. */
+  public static void require(Path folder, long bytes) throws IOException {
+    long free = folder.toFile().getUsableSpace();
+    if (free - bytes < BYTES) {
+      throw new IOException(
+          "No space left for %d MB in %s: %d MB are free, and %d are kept in reserve. Add nodes or disk, or lower the retention."
+              .formatted(bytes >> 20, folder, free >> 20, BYTES >> 20));
+    }
+  }
+
+  /** A stream to a file in the folder, which fails once it reaches the reserve. */
+  public static OutputStream guard(Path folder, OutputStream file) {
+    return new FilterOutputStream(file) {
+      private long allowed;
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        if (length > allowed) {
+          allowed = Math.max(length, CHECK_EVERY_BYTES);
+          require(folder, allowed);
+        }
+        allowed -= length;
+        out.write(bytes, offset, length);
+      }
+    };
+  }
+}
