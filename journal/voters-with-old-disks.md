@@ -46,4 +46,6 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
   reads that flag when it is constructed, and we constructed ours before the settings were parsed. The drain test found it.
 - A newcomer first took the highest id plus one. After the ensemble shrank, that could be the id of a voter that was cut off and
   still running, and the leader would have counted two machines as one. Found by reading; ids now come from the address.
+- The checker damaged a bookie's files. One held the cluster's id, and the bookie refused for ever to start on "another
+  cluster's data". When three more nodes were lost, ingest stopped. That file and the list of voters now carry a checksum.
 - The bookie listened on every interface although it was given an address. The test that connects to each port found it.

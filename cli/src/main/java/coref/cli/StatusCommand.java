@@ -58,7 +58,7 @@ final class StatusCommand implements Callable<Integer> {
     row(out, "copies", status.path("copies") + " of each mention");
     JsonNode storage = status.path("storage");
     if (!storage.isMissingNode()) {
-      row(out, "rebuilding", storage.path("short_of_copies") + " ledgers lack a copy");
+      row(out, "rebuilding", storage.path("short_of_copies") + " ledgers and shards lack a copy");
       row(out, "refilling", storage.path("refilling").size() + " nodes");
       row(
           out,

@@ -9,9 +9,7 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.UUID;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.slf4j.Logger;
@@ -69,14 +67,14 @@ public final class BookieMain {
   private static void checkCluster(NodeConfig node, Ledgers ledgers) throws Exception {
     byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
     Ledgers.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
-    byte[] id = ledgers.zooKeeper().getData(CLUSTER_ID, false, null);
+    String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
     Path file = LocalBookie.folder(node).resolve("cluster-id");
-    if (Files.exists(file) && !Arrays.equals(id, Files.readAllBytes(file))) {
+    if (!DurableFiles.readChecked(file).orElse(id).equals(id)) {
       throw new IOException(
           "%s holds another cluster's data. Check --seeds, or move the folder away."
               .formatted(file.getParent()));
     }
-    DurableFiles.replace(file, id);
+    DurableFiles.replaceChecked(file, id);
   }
 
   /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */

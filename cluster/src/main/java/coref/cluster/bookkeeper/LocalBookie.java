@@ -84,6 +84,9 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
               new BookieServer(
                   settings, bookie, INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
           server.start();
+          if (!server.isRunning()) {
+            throw new IOException("The bookie could not replay its journal: see logs/bookie.log");
+          }
           return new LocalBookie(id(node.address()), server, (DbLedgerStorage) storage);
         });
   }

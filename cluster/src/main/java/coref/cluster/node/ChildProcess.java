@@ -95,6 +95,7 @@ final class ChildProcess {
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     builder.environment().putAll(child.environment());
     try {
+      node.save();
       clearScratch();
       process = builder.start();
       LOG.info("Started the {}, pid {}", name(), process.pid());

@@ -13,6 +13,11 @@ import java.util.List;
 public record StorageHealth(
     String zookeeperLeader, List<String> voters, long shortOfCopies, List<String> refilling) {
 
+  /** Also counts shards that lack a serving copy: the next failure would be felt there too. */
+  public StorageHealth plusShort(long shards) {
+    return new StorageHealth(zookeeperLeader, voters, shortOfCopies + shards, refilling);
+  }
+
   public boolean allCopiesThere() {
     return shortOfCopies == 0 && refilling.isEmpty();
   }

@@ -1,14 +1,10 @@
 package coref.cluster.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -52,17 +48,14 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
 
   /** The newest that this node's supervisor has heard of. */
   public static Ensemble known(NodeConfig node) throws IOException {
-    try {
-      Ensemble saved = parse(Files.readString(node.path(FILE)));
-      return saved.byId.isEmpty() ? founders(node.seeds()) : saved;
-    } catch (NoSuchFileException e) {
-      return founders(node.seeds());
-    }
+    return DurableFiles.readChecked(node.path(FILE))
+        .map(Ensemble::parse)
+        .orElse(founders(node.seeds()));
   }
 
   void save(NodeConfig node) throws IOException {
     String text = String.join("\n", servers()) + "\nversion=" + Long.toHexString(version) + "\n";
-    DurableFiles.replace(node.path(FILE), text.getBytes(UTF_8));
+    DurableFiles.replaceChecked(node.path(FILE), text);
   }
 
   /** Reads ZooKeeper's dynamic configuration. */

@@ -110,14 +110,16 @@ public final class Registration implements AutoCloseable {
 
   /** The children read the file, so what cannot be saved is not yet learned. */
   private void learn(Ensemble heard) {
-    if (heard.version() > ensemble.version()) {
-      try {
+    try {
+      if (heard.version() > ensemble.version()) {
         heard.save(node);
         ensemble = heard;
         LOG.info("The voters are {}", heard.byId());
-      } catch (IOException e) {
-        LOG.warn("Could not save the list of voters: {}", e.toString());
+      } else if (ensemble.version() > 0) {
+        ensemble.save(node); // Writes only if the file has been damaged.
       }
+    } catch (IOException e) {
+      LOG.warn("Could not save the list of voters: {}", e.toString());
     }
   }
 

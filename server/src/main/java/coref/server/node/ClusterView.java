@@ -65,10 +65,18 @@ final class ClusterView {
   Map<String, Object> describe(StorageHealth storage) throws IOException {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("copies", NodeConfig.COPIES);
-    description.put("storage", storage);
+    description.put("storage", storage.plusShort(shardsShortOfCopies()));
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     return description;
+  }
+
+  private long shardsShortOfCopies() {
+    Set<String> live = Set.copyOf(gateways());
+    return placements.current().copies().stream()
+        .filter(
+            shard -> shard.holders().stream().filter(live::contains).count() < Placement.HOLDERS)
+        .count();
   }
 
   private NodeStatus statusOf(Member member) {
