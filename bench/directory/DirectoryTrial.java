@@ -151,7 +151,7 @@ public final class DirectoryTrial {
   private void search(String label, List<Planted> sample, Function<Mention, Query> query) {
     SnapshotReader reader = new SnapshotReader(manifest, (epoch, shard, request) -> {
       requests++;
-      return CompletableFuture.completedFuture(ShardAnswers.answer(views.get(shard), Resolution.EMPTY, request));
+      return CompletableFuture.completedFuture(ShardAnswers.answer(views.get(shard), 0, request));
     });
     requests = 0;
     int missed = 0;

@@ -25,6 +25,8 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private final Context context = vertx.getOrCreateContext();
 
+  private final Thread thread = CompletableFuture.supplyAsync(Thread::currentThread, this).join();
+
   static {
     // Nodes find each other by the names that the rest of the JVM resolves.
     System.setProperty("vertx.disableDnsResolver", "true");
@@ -37,6 +39,15 @@ public final class EventLoop implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     context.runOnContext(nothing -> task.run());
+  }
+
+  /** Runs the task at once if this is the loop's thread, and otherwise hands it over. */
+  public void soonest(Runnable task) {
+    if (Thread.currentThread() == thread) {
+      task.run();
+    } else {
+      execute(task);
+    }
   }
 
   /** Starts a server on the loop, and waits until it listens at the address. */

@@ -38,7 +38,7 @@ public final class Gateway implements AutoCloseable {
     epochs = new Epochs(deployment.storage().pointer());
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
-    Queries queries = new Queries(deployment, epochs);
+    Queries queries = new Queries(deployment, epochs, metrics);
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
     Operations operations = new Operations(deployment, epochs, ingest, blocking);
     routes =

@@ -40,6 +40,14 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
+  private final Counter remembered =
+      Counter.builder()
+          .name("coref_remembered_replies_total")
+          .help(
+              "Queries that this gateway had answered before in the same epoch, and asked no shard")
+          .withoutExemplars()
+          .register(registry);
+
   void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
     Supplier<Resolution> resolution = () -> snapshot.get().resolution();
     gauge("epoch", "The newest epoch known here", () -> snapshot.get().epoch());
@@ -76,6 +84,10 @@ final class Metrics {
 
   void answered(String route, int status, long nanos) {
     requests.labelValues(route, Integer.toString(status)).observe(nanos / 1e9);
+  }
+
+  void remembered() {
+    remembered.inc();
   }
 
   void acknowledged(long mentions) {

@@ -25,6 +25,7 @@ import java.util.function.Function;
 final class Queries {
   private static final int PAGE = 100;
   private static final int HITS = 10;
+  private static final int REMEMBERED_BYTES = 16 << 20;
   private static final String ATTRIBUTE = "attr.";
 
   /** Writes what was found as fields of the reply. */
@@ -37,33 +38,35 @@ final class Queries {
 
   private final Deployment deployment;
   private final Epochs epochs;
+  private final Remembered remembered;
 
   /** Long pages have a line of their own, so that they cannot keep the others waiting. */
   private final Turns longPages = new Turns(32);
 
   private final Turns others = new Turns(1024);
 
-  Queries(Deployment deployment, Epochs epochs) {
+  Queries(Deployment deployment, Epochs epochs, Metrics metrics) {
     this.deployment = deployment;
     this.epochs = epochs;
+    this.remembered = new Remembered(REMEMBERED_BYTES, metrics::remembered);
   }
 
   CompletableFuture<Reply> mention(Request request) {
     return epochs.readLatest(
-        reading(1, reader -> reader.mention(request.argument()), Queries::writeResolved));
+        reading(request, 1, reader -> reader.mention(request.argument()), Queries::writeResolved));
   }
 
   CompletableFuture<Reply> entity(Request request) {
     int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
     Cursor cursor = cursor(request);
     Question<Listing> question = reader -> reader.entity(request.argument(), limit, cursor);
-    return read(cursor, reading(limit, question, Queries::writeListing));
+    return read(cursor, reading(request, limit, question, Queries::writeListing));
   }
 
   CompletableFuture<Reply> search(Request request) {
     Query query = query(request);
     Question<List<Hit>> question = reader -> reader.search(query).thenApply(Optional::of);
-    return epochs.readLatest(reading(query.limit(), question, Queries::writeHits));
+    return epochs.readLatest(reading(request, query.limit(), question, Queries::writeHits));
   }
 
   CompletableFuture<Reply> conflicts(Request request) {
@@ -71,16 +74,20 @@ final class Queries {
     Cursor cursor = cursor(request);
     Question<Page<Conflict>> question =
         reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
-    return read(cursor, reading(limit, question, Queries::writeConflicts));
+    return read(cursor, reading(request, limit, question, Queries::writeConflicts));
   }
 
   private CompletableFuture<Reply> read(Cursor cursor, Epochs.Reading reading) {
     return cursor == null ? epochs.readLatest(reading) : epochs.readAt(cursor.epoch(), reading);
   }
 
-  private <T> Epochs.Reading reading(int items, Question<T> question, Writer<T> writer) {
+  private <T> Epochs.Reading reading(
+      Request request, int items, Question<T> question, Writer<T> writer) {
     Turns turns = items > PAGE ? longPages : others;
-    return snapshot -> turns.take(() -> ask(snapshot, question, writer));
+    String url = request.http().uri();
+    return snapshot ->
+        remembered.reply(
+            snapshot.epoch(), url, () -> turns.take(() -> ask(snapshot, question, writer)));
   }
 
   private <T> CompletableFuture<Reply> ask(

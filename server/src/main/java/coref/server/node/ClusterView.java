@@ -9,8 +9,6 @@ import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
 import coref.cluster.zookeeper.Membership;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +41,9 @@ final class ClusterView {
     return members().all().stream().filter(Member::live).map(Member::id).toList();
   }
 
-  /** Whom to ask about a shard: this node first, if it is one of them. */
+  /** Whom to ask about a shard. */
   List<String> holders(int shard) {
-    List<String> holders = new ArrayList<>(placements.current().holders(shard));
-    holders.sort(Comparator.comparing(node -> !node.equals(self)));
-    return holders;
+    return placements.current().holders(shard);
   }
 
   /** The shards whose files this node keeps, or null while no placement is known. */

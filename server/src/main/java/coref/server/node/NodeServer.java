@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer implements Deployment {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
+  private static final int YOUNG_MB = 64;
   private static final Duration SUSPICION = Duration.ofSeconds(2);
 
   /** An epoch's mail and writes, some 4 KB a mention, stay on the nodes' disks until it ends. */
@@ -56,7 +58,7 @@ public final class NodeServer implements Deployment {
   private final ClusterView cluster;
   private final ShardServer server;
   private final EventLoop loop = new EventLoop();
-  private final HedgedReads reads = new HedgedReads(loop, SUSPICION);
+  private final HedgedReads reads;
   private final Neighbours neighbours;
   private final SharedBacklog backlog;
   private Gateway gateway;
@@ -67,7 +69,8 @@ public final class NodeServer implements Deployment {
     CuratorFramework curator = ZooKeepers.connect(node);
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
-    server = new ShardServer(new SegmentFolder(node.segments(), storage.blobs()));
+    server = new ShardServer(new SegmentFolder(node.segments(), storage.blobs()), loop);
+    reads = new HedgedReads(loop, node.id(), SUSPICION);
     neighbours = new Neighbours(loop, node.secret(), cluster::members);
     backlog = new SharedBacklog(node.id(), this::backlogOf);
   }
@@ -75,11 +78,15 @@ public final class NodeServer implements Deployment {
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
   public static List<Child> children(NodeConfig node) {
     var unused = List.of(listener(node), limits(node));
-    // On a core or two, the optimizing compiler starves a server that starts under load.
+    // A heap that starts small is collected in full, again and again, on its way up.
+    List<String> options =
+        new ArrayList<>(List.of("-Xms" + HEAP_MB + "m", "-Xmn" + YOUNG_MB + "m"));
+    if (node.cores() <= 2) {
+      // On a core or two, the optimizing compiler starves a server that starts under load.
+      options.add(Jvm.QUICK_COMPILER_ONLY);
+    }
     return List.of(
-        node.cores() <= 2
-            ? Child.everywhere("server", NodeServer.class, HEAP_MB, Jvm.QUICK_COMPILER_ONLY)
-            : Child.everywhere("server", NodeServer.class, HEAP_MB));
+        Child.everywhere("server", NodeServer.class, HEAP_MB, options.toArray(String[]::new)));
   }
 
   /** Where clients reach the node. */
@@ -120,7 +127,7 @@ public final class NodeServer implements Deployment {
     LOG.info("Serving at {}", url);
   }
 
-  private CompletableFuture<byte[]> answer(Call call, byte[] payload) throws IOException {
+  private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
     return switch (call) {
       case PING -> completedFuture(NOTHING);
       case READ -> server.answer(ShardRead.fromBytes(payload));

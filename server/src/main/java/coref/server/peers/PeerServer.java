@@ -21,7 +21,7 @@ public final class PeerServer {
 
   /** Called on the event loop, so it must not block. */
   public interface Service {
-    CompletableFuture<byte[]> answer(Call call, byte[] payload) throws IOException;
+    CompletableFuture<byte[]> answer(Call call, byte[] payload);
   }
 
   private final EventLoop loop;
@@ -67,7 +67,7 @@ public final class PeerServer {
           service
               .answer(kind, call.payload())
               .whenComplete((payload, failure) -> wire.send(reply(call, payload, failure)));
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       wire.send(reply(call, null, e));
     }
   }

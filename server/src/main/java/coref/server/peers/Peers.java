@@ -48,7 +48,7 @@ public final class Peers {
   /** Completes on the event loop. */
   public CompletableFuture<byte[]> call(Peer peer, Call call, byte[] payload) {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    loop.execute(
+    loop.soonest(
         () -> {
           Connection connection = connections.computeIfAbsent(peer, Connection::new);
           connection.call(call, payload, reply);

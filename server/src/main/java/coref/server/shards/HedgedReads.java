@@ -1,6 +1,9 @@
 package coref.server.shards;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import coref.server.EventLoop;
+import coref.server.Gatherer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +18,9 @@ import java.util.concurrent.CompletionException;
  * Reads a shard from whichever of its copies answers. The next copy is asked as soon as the one
  * before has failed or is late, and the first answer wins (Dean and Barroso, "The Tail at Scale",
  * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one.
+ *
+ * <p>A message costs more than the reads in it. So reads that begin together go first to as few
+ * nodes as will do: this one, then the one that holds the most of the rest, and so on.
  */
 public final class HedgedReads {
   /** When a copy counts as late, and when the read is given up. */
@@ -29,25 +35,54 @@ public final class HedgedReads {
   }
 
   private final EventLoop loop;
+  private final String self;
   private final Duration suspicion;
+  private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
 
   /** A node that lost is asked last for as long as the suspicion lasts. */
-  public HedgedReads(EventLoop loop, Duration suspicion) {
+  public HedgedReads(EventLoop loop, String self, Duration suspicion) {
+    this.self = self;
+    this.beginning = new Gatherer<>(loop, this::begin);
     this.loop = loop;
     this.suspicion = suspicion;
   }
 
-  /** Asks the nodes in this order, but for those that lost lately. */
+  /** Asks the nodes that hold a shard. Where nothing else decides, they are asked in this order. */
   public CompletableFuture<byte[]> read(List<String> nodes, Patience patience, Attempt attempt) {
     Race race = new Race(new ArrayList<>(nodes), patience, attempt);
-    loop.execute(race::start);
+    beginning.add(race);
     return race.result;
   }
 
-  private boolean isSuspect(String node, long now) {
-    Long lost = lostAt.get(node);
-    return lost != null && now - lost < suspicion.toNanos();
+  private void begin(List<Race> races) {
+    long now = System.nanoTime();
+    lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
+    List<Race> waiting = new ArrayList<>(races);
+    for (String node = self; node != null; node = mostUseful(waiting)) {
+      String first = node;
+      if (!lostAt.containsKey(first)) {
+        waiting.removeIf(race -> race.startAt(first));
+      }
+    }
+    waiting.forEach(Race::start);
+  }
+
+  /** The node that could answer the most of these reads, or null if only suspects could. */
+  private String mostUseful(List<Race> races) {
+    Map<String, Integer> uses = new HashMap<>();
+    String best = null;
+    int most = 0;
+    for (Race race : races) {
+      for (String node : race.nodes) {
+        int count = lostAt.containsKey(node) ? 0 : uses.merge(node, 1, Integer::sum);
+        if (count > most) {
+          best = node;
+          most = count;
+        }
+      }
+    }
+    return best;
   }
 
   /** One read. Used on the event loop only. */
@@ -66,9 +101,18 @@ public final class HedgedReads {
       this.attempt = attempt;
     }
 
+    /** Starts with this node, if it holds the shard. */
+    boolean startAt(String node) {
+      if (!nodes.remove(node)) {
+        return false;
+      }
+      nodes.add(0, node);
+      start();
+      return true;
+    }
+
     void start() {
-      long now = System.nanoTime();
-      nodes.sort(Comparator.comparing(node -> isSuspect(node, now)));
+      nodes.sort(Comparator.comparing(lostAt::containsKey));
       if (nodes.isEmpty()) {
         giveUp("no node holds it yet");
       } else {
@@ -84,9 +128,9 @@ public final class HedgedReads {
               ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> askNext())
               : loop.vertx().setTimer(patience.deadline.toMillis(), late -> giveUp("all are late"));
       var unused =
-          attempt
-              .at(nodes.get(index))
-              .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop);
+          completedFuture(nodes.get(index))
+              .thenCompose(attempt::at)
+              .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
     }
 
     private void ended(int index, byte[] reply, Throwable failure) {

@@ -2,6 +2,7 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.store.Manifest;
 import coref.store.Segment;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,9 +33,15 @@ public final class ShardServer implements AutoCloseable {
   private final Map<List<Segment>, Opened> views = new HashMap<>();
   private final Pool loading = new Pool("load", 8);
   private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
+  private final Reader forQueries;
   private final Pool streams = new Pool("stream", Math.max(Pool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
+
+  /** Runs a read where it may wait for the disk. */
+  private interface Reader {
+    CompletableFuture<byte[]> call(Callable<byte[]> read);
+  }
 
   /** Guarded by the server's lock. */
   private static final class Opened {
@@ -46,16 +54,27 @@ public final class ShardServer implements AutoCloseable {
     }
   }
 
+  /** A server for gateways in this process alone. Its replies come on the threads that read. */
   public ShardServer(SegmentFolder folder) {
+    this(folder, pool -> pool::call);
+  }
+
+  /** A node's server. Its replies to queries come on the event loop, and together if they can. */
+  public ShardServer(SegmentFolder folder, EventLoop loop) {
+    this(folder, pool -> new Convoys(loop, pool)::call);
+  }
+
+  private ShardServer(SegmentFolder folder, Function<Pool, Reader> through) {
     this.folder = folder;
+    this.forQueries = through.apply(queries);
     var unused = sweeper.scheduleWithFixedDelay(() -> closeUnusedFor(LINGER), 5, 5, SECONDS);
   }
 
   public CompletableFuture<byte[]> answer(ShardRead read) {
-    Pool pool = read.bulk() ? streams : queries;
+    Reader reader = read.bulk() ? streams::call : forQueries;
     return using(
         read.segments(),
-        view -> pool.call(() -> ShardAnswers.answer(view, read.resolution(), read.request())));
+        view -> reader.call(() -> ShardAnswers.answer(view, read.generation(), read.request())));
   }
 
   /** Completes once these segments can be read, and keeps them for a while. */

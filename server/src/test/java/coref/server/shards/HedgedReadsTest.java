@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,7 @@ class HedgedReadsTest {
   private static final Duration NEVER = Duration.ofHours(1);
 
   private final EventLoop loop = new EventLoop();
-  private final HedgedReads reads = new HedgedReads(loop, NEVER);
+  private final HedgedReads reads = new HedgedReads(loop, "self", NEVER);
   private final List<String> asked = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -47,6 +48,43 @@ class HedgedReadsTest {
   void aCopyThatAnswersIsTheOnlyOneAsked() throws Exception {
     assertThat(read(new Patience(NEVER, NEVER), "a", "b")).isEqualTo("a");
     assertThat(asked).containsExactly("a");
+  }
+
+  /** Begins a read of each shard, which is given by its holders, and waits for them all. */
+  private void readTogether(String... shards) throws Exception {
+    CompletableFuture.supplyAsync(
+            () ->
+                Stream.of(shards)
+                    .map(
+                        holders ->
+                            reads.read(
+                                List.of(holders.split(" ", -1)),
+                                new Patience(NEVER, NEVER),
+                                this::ask))
+                    .toArray(CompletableFuture[]::new),
+            loop)
+        .thenCompose(CompletableFuture::allOf)
+        .get(1, MINUTES);
+  }
+
+  @Test
+  void readsThatBeginTogetherGoToThisNodeAndThenToFewOthers() throws Exception {
+    readTogether("a b", "c b", "d b", "b self", "e f", "g f");
+    assertThat(asked).containsExactlyInAnyOrder("b", "b", "b", "self", "f", "f");
+  }
+
+  @Test
+  void aNodeThatLostIsNotChosenForHoldingMuch() throws Exception {
+    read(new Patience(SOON, NEVER), "paused", "a");
+    asked.clear();
+    readTogether("paused a", "paused b", "paused c");
+    assertThat(asked).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void eachOfADeadNodesReadsGoesToItsOwnOtherCopy() throws Exception {
+    readTogether("a dead", "b dead");
+    assertThat(asked).containsExactly("dead", "dead", "a", "b");
   }
 
   @Test

@@ -2,6 +2,7 @@ package coref.store.answers;
 
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Rows;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -12,9 +13,9 @@ public final class ShardAnswers {
 
   private ShardAnswers() {}
 
-  /** The reply, from the rows and the resolution of the epoch that the request was sent for. */
-  public static byte[] answer(Rows rows, Resolution resolution, byte[] request) {
-    Lookup shard = new Lookup(rows, resolution);
+  /** The reply, from the rows and the {@link Resolution#generation} of the request's epoch. */
+  public static byte[] answer(Rows rows, int generation, byte[] request) {
+    Lookup shard = new Lookup(rows, Tables.of(generation));
     ByteWriter reply = new ByteWriter();
     for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
       KINDS[in.count()].reader.apply(in).answer(shard, reply);

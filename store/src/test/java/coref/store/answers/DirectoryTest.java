@@ -122,6 +122,6 @@ class DirectoryTest {
         manifest,
         (epoch, shard, request) ->
             CompletableFuture.completedFuture(
-                ShardAnswers.answer(workers.rows(shard), resolution, request)));
+                ShardAnswers.answer(workers.rows(shard), resolution.generation(), request)));
   }
 }

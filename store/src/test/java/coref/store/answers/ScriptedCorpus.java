@@ -117,7 +117,7 @@ final class ScriptedCorpus implements AutoCloseable {
           shardsAsked.add(shard);
           requests++;
           return CompletableFuture.completedFuture(
-              ShardAnswers.answer(workers.rows(shard), resolution, request));
+              ShardAnswers.answer(workers.rows(shard), resolution.generation(), request));
         });
   }
 
