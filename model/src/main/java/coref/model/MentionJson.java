@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -28,6 +29,9 @@ public final class MentionJson {
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          // Escaped, an emoji takes thrice the bytes, and an exported line could be too long to
+          // read.
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(64).build())
           .build();
 
@@ -136,7 +140,11 @@ public final class MentionJson {
     try (JsonGenerator out = JSON.createGenerator(text)) {
       int depth = 0;
       do {
-        out.copyCurrentEventExact(json);
+        if (json.currentToken().isNumeric()) {
+          out.writeNumber(json.getText()); // As written: no type of ours holds every number.
+        } else {
+          out.copyCurrentEvent(json);
+        }
         depth += json.currentToken().isStructStart() ? 1 : 0;
         depth -= json.currentToken().isStructEnd() ? 1 : 0;
       } while (depth > 0 && json.nextToken() != null);

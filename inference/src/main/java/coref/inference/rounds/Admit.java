@@ -13,6 +13,8 @@ import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.MentionJson;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -23,15 +25,51 @@ import java.util.function.Predicate;
  * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
  */
 record Admit(int generation) implements Stage {
+  /** A body with what ranks it. */
+  private record Ranked(String id, long revision, byte[] json, byte[] body) {
+    static final Comparator<Ranked> WINNER_FIRST =
+        Comparator.comparing(Ranked::id)
+            .thenComparing(Comparator.comparingLong(Ranked::revision).reversed())
+            .thenComparing(Ranked::json, Arrays::compareUnsigned);
+
+    static Ranked of(byte[] body) {
+      Mention mention = Lookup.mentionOf(body);
+      return new Ranked(mention.id(), mention.revision(), MentionJson.toBytes(mention), body);
+    }
+  }
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Lookup lookup = new Lookup(shard, Tables.of(generation));
     Groups<byte[]> bodies = new Groups<>();
     mail.receive(Channels.MENTIONS, in -> bodies.add(in.fixed64(), in.bytes()));
-    bodies.drain((key, group) -> group.forEach(body -> admit(key, body, shard, lookup, tally)));
+    bodies.drain((key, group) -> admitAll(key, group, shard, lookup, tally));
   }
 
-  private static void admit(long key, byte[] body, Shard shard, Lookup lookup, Tally tally) {
+  /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
+  private static void admitAll(
+      long key, List<byte[]> bodies, Shard shard, Lookup lookup, Tally tally) {
+    if (bodies.size() == 1
+        || bodies.stream().allMatch(body -> Arrays.equals(body, bodies.get(0)))) {
+      admit(key, bodies.get(0), shard, lookup, tally);
+      return;
+    }
+    long handle = key;
+    Ranked better = null;
+    for (Ranked sent : bodies.stream().map(Ranked::of).sorted(Ranked.WINNER_FIRST).toList()) {
+      if (better == null || !sent.id.equals(better.id)) {
+        handle = admit(key, sent.body, shard, lookup, tally);
+      } else if (sent.revision != better.revision) {
+        keepSuperseded(handle, sent.body, shard, tally);
+      } else if (!Arrays.equals(sent.body, better.body)) {
+        keepConflict(handle, sent.body, shard, tally);
+      }
+      better = sent;
+    }
+  }
+
+  /** Returns the handle. */
+  private static long admit(long key, byte[] body, Shard shard, Lookup lookup, Tally tally) {
     long handle = key;
     byte[] stored = shard.get(Tables.MENTIONS, key);
     if (stored != null && !Lookup.idOf(stored).equals(Lookup.idOf(body))) {
@@ -45,7 +83,7 @@ record Admit(int generation) implements Stage {
     } else if (!Arrays.equals(stored, body)) {
       Mention held = Lookup.mentionOf(stored);
       Mention sent = Lookup.mentionOf(body);
-      boolean replaces = wins(sent, held);
+      boolean replaces = wins(body, stored);
       if (replaces) {
         shard.put(Tables.MENTIONS, handle, body);
         if (shard.get(Tables.CHANGES, handle) == null) {
@@ -59,12 +97,11 @@ record Admit(int generation) implements Stage {
         keepSuperseded(handle, replaces ? stored : body, shard, tally);
       }
     }
+    return handle;
   }
 
-  private static boolean wins(Mention one, Mention other) {
-    return one.revision() == other.revision()
-        ? Arrays.compareUnsigned(MentionJson.toBytes(one), MentionJson.toBytes(other)) < 0
-        : one.revision() > other.revision();
+  private static boolean wins(byte[] one, byte[] other) {
+    return Ranked.WINNER_FIRST.compare(Ranked.of(one), Ranked.of(other)) < 0;
   }
 
   private static void keepSuperseded(long handle, byte[] body, Shard shard, Tally tally) {
@@ -78,7 +115,7 @@ record Admit(int generation) implements Stage {
                 Lookup.idOf(row).equals(mention.id())
                     && Lookup.mentionOf(row).revision() == mention.revision());
     byte[] rival = shard.get(Tables.SUPERSEDED, key);
-    boolean replaces = rival == null || wins(mention, Lookup.mentionOf(rival));
+    boolean replaces = rival == null || wins(body, rival);
     if (replaces) {
       shard.put(Tables.SUPERSEDED, key, body);
     }

@@ -10,6 +10,8 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Model;
 import coref.model.Summary;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,6 +47,7 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
   /** What is left of the entity after the withdrawals. It takes over the sealed summaries. */
   static List<Part> remaining(StoredEntity entity, List<Revision> all, Model model, Mail mail) {
     List<Part> parts = new ArrayList<>(entity.parts());
+    Long2ObjectMap<List<Revision>> byPage = new Long2ObjectOpenHashMap<>(0);
     for (Revision revision : all) {
       if (!revision.withdraws) {
         continue;
@@ -52,10 +55,11 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
       if (revision.page == Ids.NONE) {
         parts.removeIf(part -> part.handle() == revision.handle);
       } else {
-        parts.replaceAll(part -> revision.takeFromPage(part, model));
+        byPage.computeIfAbsent(revision.page, (long page) -> new ArrayList<>()).add(revision);
         Outcomes.removeFromPage(revision.page, revision.handle, mail);
       }
     }
+    parts.replaceAll(part -> takeFromPages(part, byPage, model));
     parts.removeIf(part -> part.size() == 0);
     return parts;
   }
@@ -72,19 +76,20 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
     return parts;
   }
 
-  private Part takeFromPage(Part part, Model model) {
-    for (int i = 0; i < part.pages().size(); i++) {
-      if (part.pages().get(i).id() == page) {
-        List<Page> pages = new ArrayList<>(part.pages());
-        Page old = pages.remove(i);
-        if (old.size() > 1) {
-          pages.add(i, new Page(page, old.size() - 1));
-        }
-        part.summary().remove(read(model));
-        return Part.sealed(part.entity(), pages, part.summary(), part.keys(), part.fresh());
+  /** In one pass, since a giant that grew a little in each epoch has very many pages. */
+  private static Part takeFromPages(Part part, Long2ObjectMap<List<Revision>> byPage, Model model) {
+    if (part.pages().stream().noneMatch(page -> byPage.containsKey(page.id()))) {
+      return part;
+    }
+    List<Page> pages = new ArrayList<>();
+    for (Page page : part.pages()) {
+      List<Revision> withdrawn = byPage.getOrDefault(page.id(), List.of());
+      withdrawn.forEach(revision -> part.summary().remove(revision.read(model)));
+      if (page.size() > withdrawn.size()) {
+        pages.add(new Page(page.id(), page.size() - withdrawn.size()));
       }
     }
-    return part;
+    return Part.sealed(part.entity(), pages, part.summary(), part.keys(), part.fresh());
   }
 
   private Summary read(Model model) {

@@ -18,6 +18,9 @@ final class Scripts {
       new ConcurrentHashMap<>(Map.of((int) 'е', "e", (int) 'ё', "e", (int) 'ة', "a"));
   private static final int FIRST_NON_LATIN = 0x370;
 
+  /** As in Unicode's stream-safe format: no language puts more marks on one letter. */
+  private static final int MOST_MARKS = 30;
+
   private Scripts() {}
 
   /** Loading a transliterator takes a while, so each waits until a text needs it. */
@@ -35,13 +38,27 @@ final class Scripts {
       if (text.charAt(i) >= 0x80) {
         StringBuilder latin = new StringBuilder();
         Normalizer2.getNFKCCasefoldInstance()
-            .normalize(text)
+            .normalize(withoutPiles(text))
             .codePoints()
             .forEach(c -> latin.append(SPELLINGS.computeIfAbsent(c, Scripts::spell)));
         return latin.toString();
       }
     }
     return text;
+  }
+
+  /** Normalizing sorts the marks of each letter, which takes minutes for a megabyte of them. */
+  static CharSequence withoutPiles(String text) {
+    Normalizer2 rules = Normalizer2.getNFKCCasefoldInstance();
+    StringBuilder kept = new StringBuilder(text.length());
+    for (int i = 0, marks = 0, c; i < text.length(); i += Character.charCount(c)) {
+      c = text.codePointAt(i);
+      marks = rules.hasBoundaryBefore(c) ? 0 : marks + 1;
+      if (marks <= MOST_MARKS) {
+        kept.appendCodePoint(c);
+      }
+    }
+    return kept;
   }
 
   /** Whether this is a script of syllables, written without spaces and family name first. */

@@ -2,10 +2,18 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FeaturesTest {
+  @Test
+  void aPileOfMarksOnOneLetterIsCutShortAndTheTextAfterItIsRead() {
+    String piled = "a" + "\u0301".repeat(1000) + "\u0316".repeat(1000) + " Lee";
+    assertThat(Scripts.withoutPiles(piled)).hasSizeLessThan(40);
+    assertThat(Words.of(piled, 5)).containsExactly("a", "lee");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
