@@ -51,16 +51,12 @@ class HedgedReadsTest {
   }
 
   /** Begins a read of each shard, which is given by its holders, and waits for them all. */
-  private void readTogether(String... shards) throws Exception {
+  private void readTogether(Patience patience, String... shards) throws Exception {
     CompletableFuture.supplyAsync(
             () ->
                 Stream.of(shards)
                     .map(
-                        holders ->
-                            reads.read(
-                                List.of(holders.split(" ", -1)),
-                                new Patience(NEVER, NEVER),
-                                this::ask))
+                        holders -> reads.read(List.of(holders.split(" ", -1)), patience, this::ask))
                     .toArray(CompletableFuture[]::new),
             loop)
         .thenCompose(CompletableFuture::allOf)
@@ -69,7 +65,7 @@ class HedgedReadsTest {
 
   @Test
   void readsThatBeginTogetherGoToThisNodeAndThenToFewOthers() throws Exception {
-    readTogether("a b", "c b", "d b", "b self", "e f", "g f");
+    readTogether(new Patience(NEVER, NEVER), "a b", "c b", "d b", "b self", "e f", "g f");
     assertThat(asked).containsExactlyInAnyOrder("b", "b", "b", "self", "f", "f");
   }
 
@@ -77,14 +73,14 @@ class HedgedReadsTest {
   void aNodeThatLostIsNotChosenForHoldingMuch() throws Exception {
     read(new Patience(SOON, NEVER), "paused", "a");
     asked.clear();
-    readTogether("paused a", "paused b", "paused c");
+    readTogether(new Patience(NEVER, NEVER), "paused a", "paused b", "paused c");
     assertThat(asked).containsExactly("a", "b", "c");
   }
 
   @Test
-  void eachOfADeadNodesReadsGoesToItsOwnOtherCopy() throws Exception {
-    readTogether("a dead", "b dead");
-    assertThat(asked).containsExactly("dead", "dead", "a", "b");
+  void eachOfAPausedNodesReadsGoesToItsOwnOtherCopy() throws Exception {
+    readTogether(new Patience(SOON, NEVER), "a paused", "b paused");
+    assertThat(asked).containsExactly("paused", "paused", "a", "b");
   }
 
   @Test
