@@ -23,7 +23,7 @@ import java.util.zip.GZIPOutputStream;
  *
  * @param publishedAt milliseconds since 1970, for people to read. It decides nothing
  * @param refitRequests how many {@link EpochPointer#refitRequests} have been taken up
- * @param segments for each shard, oldest first
+ * @param segments for each shard: family by family, and in each the oldest first
  * @param report how the epoch went, for operators and benchmarks
  */
 public record Manifest(
@@ -36,7 +36,7 @@ public record Manifest(
     EpochReport report)
     implements Serializable {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** All but the segments, which are too many for JSON. */
@@ -69,6 +69,11 @@ public record Manifest(
     return new Sharding(segments.size());
   }
 
+  /** The segments of a shard that an export reads. They outlast the others in an old snapshot. */
+  public List<Segment> recordOf(int shard) {
+    return segments.get(shard).stream().filter(one -> one.family() == Family.RECORD).toList();
+  }
+
   /** Compact, and with a checksum: see docs/storage-format.md. */
   public byte[] toBytes() {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
@@ -92,7 +97,11 @@ public record Manifest(
     long version = in.varint();
     if (version != VERSION) {
       throw new IOException(
-          "the manifest has version " + version + "; this build reads " + VERSION + ". Upgrade it");
+          "the manifest has version "
+              + version
+              + "; this build reads "
+              + VERSION
+              + ". Use the build that wrote it");
     }
     Head head = JSON.readValue(in.bytes(), Head.class);
     List<List<Segment>> segments = new ArrayList<>();

@@ -7,20 +7,21 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Names one immutable file of a shard's rows, and the keys for which it counts. Compaction replaces
- * a large file piece by piece, so the file may hold more.
+ * Names one immutable file of a shard's rows in one family of tables, and the keys for which it
+ * counts. Compaction replaces a large file piece by piece, so the file may hold more.
  */
-public record Segment(long blob, long bytes, int checksum, long firstKey, long lastKey)
+public record Segment(
+    Family family, long blob, long bytes, int checksum, long firstKey, long lastKey)
     implements Serializable {
 
   /** What is left, in up to two pieces, when the keys from first to last no longer count. */
   public List<Segment> without(long first, long last) {
     List<Segment> left = new ArrayList<>();
     if (firstKey < first) {
-      left.add(new Segment(blob, bytes, checksum, firstKey, Math.min(lastKey, first - 1)));
+      left.add(new Segment(family, blob, bytes, checksum, firstKey, Math.min(lastKey, first - 1)));
     }
     if (lastKey > last) {
-      left.add(new Segment(blob, bytes, checksum, Math.max(firstKey, last + 1), lastKey));
+      left.add(new Segment(family, blob, bytes, checksum, Math.max(firstKey, last + 1), lastKey));
     }
     return left;
   }
@@ -29,6 +30,7 @@ public record Segment(long blob, long bytes, int checksum, long firstKey, long l
     out.varint(stack.size());
     long previous = 0;
     for (Segment segment : stack) {
+      out.varint(segment.family.code());
       out.signed(segment.blob - previous).varint(segment.bytes).fixed32(segment.checksum);
       // The bounds are round binary numbers, and so are short when written backwards.
       out.varint(Long.reverse(segment.firstKey)).varint(Long.reverse(segment.lastKey + 1));
@@ -40,9 +42,11 @@ public record Segment(long blob, long bytes, int checksum, long firstKey, long l
     List<Segment> stack = new ArrayList<>();
     long blob = 0;
     for (int left = in.count(); left > 0; left--) {
+      Family family = Family.withCode(in.count());
       blob += in.signed();
       stack.add(
           new Segment(
+              family,
               blob,
               in.varint(),
               in.fixed32(),

@@ -171,7 +171,8 @@ public abstract class StorageContract {
     Manifest base = storage.pointer().latest();
     List<List<Segment>> segments =
         Collections.nCopies(
-            base.segments().size(), List.of(new Segment(9, 100, -5, 0, Long.MAX_VALUE)));
+            base.segments().size(),
+            List.of(new Segment(Family.DIRECTORY, 9, 100, -5, 0, Long.MAX_VALUE)));
     Manifest next =
         new Manifest(base.epoch() + 1, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
     Manifest rival = following(base.cut());

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import com.github.luben.zstd.Zstd;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.store.Blobs;
@@ -18,10 +19,16 @@ import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Each blob is one closed ledger, whose id is the blob's. */
+/**
+ * Each blob is one closed ledger, whose id is the blob's.
+ *
+ * <p>Each entry is a Zstandard frame. These three copies are only ever read whole, so they can be
+ * compressed where the nodes' copies, which are read row by row, cannot afford to be.
+ */
 final class LedgerBlobs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobs.class);
   private static final int ENTRY_BYTES = 256 << 10;
+  private static final int LEVEL = 3;
 
   /**
    * Entries in flight, for each attempt. With more, a busy bookie misses its deadline and is taken
@@ -61,7 +68,7 @@ final class LedgerBlobs implements Blobs {
         if (inFlight.size() == window) {
           Ledgers.await(inFlight.remove());
         }
-        inFlight.add(ledger.writeAsync(entry++, bytes));
+        inFlight.add(ledger.writeAsync(entry++, Zstd.compress(bytes, LEVEL)));
       }
       for (CompletableFuture<Long> write : inFlight) {
         Ledgers.await(write);
@@ -79,7 +86,11 @@ final class LedgerBlobs implements Blobs {
         throw new IOException("Blob %d is not complete".formatted(id));
       }
       try (OutputStream out = Files.newOutputStream(file)) {
-        Ledgers.read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
+        Ledgers.read(
+            ledger,
+            0,
+            ledger.getLedgerMetadata().getLastEntryId() + 1,
+            frame -> out.write(Zstd.decompress(frame)));
       }
     } finally {
       var unused = ledger.closeAsync();

@@ -1,12 +1,19 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import coref.server.Pool;
+import coref.store.Blobs;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
+import coref.store.Segment;
+import coref.store.Storage;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -19,11 +26,13 @@ final class Epochs implements AutoCloseable {
   interface Reading extends Function<Manifest, CompletableFuture<Reply>> {}
 
   private final EpochPointer pointer;
+  private final Blobs blobs;
   private final NewestSnapshot latest;
   private final Pool lookups = new Pool("older-epochs", 2);
 
-  Epochs(EpochPointer pointer) throws IOException {
-    this.pointer = pointer;
+  Epochs(Storage storage) throws IOException {
+    this.pointer = storage.pointer();
+    this.blobs = storage.blobs();
     this.latest = new NewestSnapshot(pointer);
   }
 
@@ -59,6 +68,31 @@ final class Epochs implements AutoCloseable {
               return (epoch == newest.epoch() ? completedFuture(newest) : older(epoch))
                   .thenCompose(snapshot -> read(snapshot, reading));
             });
+  }
+
+  /** The same for a reading that needs more than the record, which is all that may be left. */
+  CompletableFuture<Reply> readWholeAt(long epoch, Reading reading) {
+    return readAt(
+        epoch,
+        snapshot -> reading.apply(snapshot).exceptionallyCompose(e -> unlessStripped(snapshot, e)));
+  }
+
+  private CompletableFuture<Reply> unlessStripped(Manifest snapshot, Throwable failure) {
+    if (snapshot.epoch() == lastSeen().epoch() || !(failure.getCause() instanceof IOException)) {
+      return failedFuture(failure);
+    }
+    return lookups
+        .call(() -> isWhole(snapshot))
+        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .thenCompose(whole -> failedFuture(whole ? failure : gone(snapshot.epoch())));
+  }
+
+  private boolean isWhole(Manifest snapshot) throws IOException {
+    Set<Long> stored = blobs.list().stream().map(Blobs.Listed::id).collect(toSet());
+    return snapshot.segments().stream()
+        .flatMap(List::stream)
+        .map(Segment::blob)
+        .allMatch(stored::contains);
   }
 
   private CompletableFuture<Manifest> older(long epoch) {

@@ -78,7 +78,9 @@ final class Queries {
   }
 
   private CompletableFuture<Reply> read(Cursor cursor, Epochs.Reading reading) {
-    return cursor == null ? epochs.readLatest(reading) : epochs.readAt(cursor.epoch(), reading);
+    return cursor == null
+        ? epochs.readLatest(reading)
+        : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
   private <T> Epochs.Reading reading(

@@ -12,12 +12,13 @@ import java.util.List;
  * long it was away, it gives the one right answer or none.
  *
  * @param generation which of the two sets of tables the snapshot uses
- * @param bulk whether it is part of a stream, and so must not delay queries
+ * @param bulk whether it is part of a stream, and so reads only the record and must not delay
+ *     queries
  */
 public record ShardRead(List<Segment> segments, int generation, boolean bulk, byte[] request) {
   public static ShardRead of(Manifest snapshot, int shard, boolean bulk, byte[] request) {
-    return new ShardRead(
-        snapshot.segments().get(shard), snapshot.resolution().generation(), bulk, request);
+    List<Segment> segments = bulk ? snapshot.recordOf(shard) : snapshot.segments().get(shard);
+    return new ShardRead(segments, snapshot.resolution().generation(), bulk, request);
   }
 
   public byte[] toBytes() {

@@ -24,7 +24,7 @@ import org.apache.curator.utils.ThreadUtils;
 
 /**
  * Answers from this node's copies of segments, and fetches first whatever it lacks. A view that
- * nobody has used for a while is closed, and the folder then frees the files that only it needed.
+ * nobody has used for a while is closed, and the files that only it needed are deleted.
  */
 public final class ShardServer implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
@@ -67,7 +67,7 @@ public final class ShardServer implements AutoCloseable {
   private ShardServer(SegmentFolder folder, Function<Pool, Reader> through) {
     this.folder = folder;
     this.forQueries = through.apply(queries);
-    var unused = sweeper.scheduleWithFixedDelay(() -> closeUnusedFor(LINGER), 5, 5, SECONDS);
+    var unused = sweeper.scheduleWithFixedDelay(this::sweep, 5, 5, SECONDS);
   }
 
   public CompletableFuture<byte[]> answer(ShardRead read) {
@@ -110,6 +110,11 @@ public final class ShardServer implements AutoCloseable {
   private synchronized void release(Opened opened) {
     opened.users--;
     opened.lastUsed = System.nanoTime();
+  }
+
+  private void sweep() {
+    closeUnusedFor(LINGER);
+    folder.deleteReleased();
   }
 
   private void closeUnusedFor(Duration time) {

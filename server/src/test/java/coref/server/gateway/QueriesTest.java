@@ -110,6 +110,23 @@ class QueriesTest {
     problem(rig.get("/v1/snapshots/" + first + "/assignments"), 410);
   }
 
+  @Test
+  void anEpochThatIsStrippedToItsRecordIsStillExportedButRefusesCursors() throws Exception {
+    long old = rig.resolve(conflicts(0, 5));
+    String page =
+        "/v1/conflicts?cursor=" + rig.get("/v1/conflicts?limit=2").json().path("next").asText();
+    String assignments = "/v1/snapshots/" + old + "/assignments";
+    String before = rig.get(assignments).response().body();
+    rig.resolve(Rig.mentions(100, 50));
+    assertThat(rig.get("/v1/snapshots/latest").json().path("epoch").asLong()).isGreaterThan(old);
+    rig.readsUntilFailure.set(0);
+    problem(rig.get(page), 503);
+
+    rig.strip(old);
+    problem(rig.get(page), 410);
+    assertThat(rig.get(assignments).response().body()).hasLineCount(5).isEqualTo(before);
+  }
+
   private static String conflicts(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj(i -> Rig.mention("m" + i, "Ada King") + Rig.mention("m" + i, "Alan Kay"))

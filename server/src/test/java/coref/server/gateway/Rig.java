@@ -17,8 +17,10 @@ import coref.store.Blobs;
 import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
+import coref.store.Family;
 import coref.store.IngestLog;
 import coref.store.Manifest;
+import coref.store.Segment;
 import coref.store.Storage;
 import coref.store.answers.Shards;
 import coref.store.epoch.EpochLoop;
@@ -79,7 +81,9 @@ final class Rig implements Deployment, AutoCloseable {
 
   final LocalStorage files;
   private final SegmentFolder segments;
-  private final ShardServer server;
+  private SegmentFolder emptyFolder;
+  private final Path folder;
+  private volatile ShardServer server;
   private final PoolWorkers workers;
   private final EpochLoop epochs;
   private final Limits limits;
@@ -93,6 +97,7 @@ final class Rig implements Deployment, AutoCloseable {
 
   Rig(Path folder, Limits limits, Listener listener) throws IOException {
     this.limits = limits;
+    this.folder = folder;
     files = LocalStorage.open(folder, SHARDS);
     segments = new SegmentFolder(folder.resolve("segments"), files.blobs());
     server = new ShardServer(segments);
@@ -113,6 +118,20 @@ final class Rig implements Deployment, AutoCloseable {
     loop.close();
     gateway.close();
     listen(new Listener(url.getHost(), url.getPort(), null, null));
+  }
+
+  /** Deletes all of an epoch but its record, and serves from a folder that has no copies. */
+  void strip(long epoch) throws IOException {
+    for (List<Segment> stack : files.pointer().at(epoch).orElseThrow().segments()) {
+      for (Segment segment : stack) {
+        if (segment.family() != Family.RECORD) {
+          files.blobs().delete(segment.blob());
+        }
+      }
+    }
+    server.close();
+    emptyFolder = new SegmentFolder(folder.resolve("empty"), files.blobs());
+    server = new ShardServer(emptyFolder);
   }
 
   private void publish() {
@@ -327,6 +346,9 @@ final class Rig implements Deployment, AutoCloseable {
     workers.close();
     server.close();
     segments.close();
+    if (emptyFolder != null) {
+      emptyFolder.close();
+    }
     files.close();
   }
 }

@@ -1,6 +1,7 @@
 package coref.store.compaction;
 
 import coref.inference.stage.Sharding;
+import coref.store.Family;
 import coref.store.Segment;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerStack;
@@ -11,11 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Puts an epoch's writes on top of a shard's segments, and compacts a bounded amount. What it
- * writes depends on the shard's contents alone.
+ * Puts an epoch's writes on top of a shard's segments of one family, and compacts a bounded amount.
+ * What it writes depends on the shard's contents alone.
  *
  * <p>Compaction is tiered, since every byte written is sent to three disks and kept for the
  * retention, while one more layer costs a read only a probe of its filter.
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>The <i>young</i> segments, small and on top, are merged into the epoch's own delta. So a
  *       small epoch writes exactly one file.
+ *   <li>Segments whose tables the epoch has all cleared are dropped, at no cost.
  *   <li>The <i>old</i> ones are merged a slice of the keys at a time, within a budget that follows
  *       the delta's size. So no epoch rewrites the whole shard, or needs the room to.
  *   <li>While too much of the old ones is garbage, slices are merged in full, in turn.
@@ -49,9 +52,17 @@ public final class Compactor {
   private final SegmentFolder folder;
   private final long epoch;
   private final Limits limits;
+  private final Family family;
   private final Slice whole;
 
-  public Compactor(SegmentFolder folder, long epoch, Limits limits, Sharding sharding, int shard) {
+  public Compactor(
+      SegmentFolder folder,
+      long epoch,
+      Limits limits,
+      Family family,
+      Sharding sharding,
+      int shard) {
+    this.family = family;
     this.folder = folder;
     this.epoch = epoch;
     this.limits = limits;
@@ -59,11 +70,31 @@ public final class Compactor {
   }
 
   /**
-   * All lists are oldest first.
+   * All lists are oldest first. What they hold of other families is left out.
    *
    * @param layers one for each of the segments
    */
   public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes)
+      throws IOException {
+    List<Layer> own = writes.stream().map(layer -> FamilyLayer.of(layer, family)).toList();
+    long cleared = own.stream().mapToLong(Layer::cleared).reduce(0, (a, b) -> a | b);
+    List<Integer> places =
+        IntStream.range(0, segments.size())
+            .filter(i -> segments.get(i).family() == family && !isHidden(layers.get(i), cleared))
+            .boxed()
+            .toList();
+    return compact(
+        places.stream().map(segments::get).toList(),
+        places.stream().map(layers::get).toList(),
+        own);
+  }
+
+  private static boolean isHidden(Layer layer, long cleared) {
+    return (layer.cleared() & ~cleared) == 0
+        && layer.tables().stream().allMatch(table -> (cleared & 1L << table.id()) != 0);
+  }
+
+  private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes)
       throws IOException {
     int old = segments.size();
     while (old > 0
@@ -148,6 +179,7 @@ public final class Compactor {
       throws IOException {
     return folder.write(
         epoch,
+        family,
         slice.first(),
         slice.last(),
         writer -> inputs.mergeInto(writer, slice.first(), slice.last(), bottom));

@@ -4,10 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.Blobs;
 import coref.store.EpochPointer.DeposedException;
+import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Storage;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,14 +24,24 @@ import org.slf4j.LoggerFactory;
  * written for epochs after L. So a blob written for L or earlier, which no retained snapshot up to
  * L names, is garbage for good. That stays true however stale L is, and so a deposed distributor, a
  * duplicate task or a publish with an unknown outcome can do no harm here.
+ *
+ * <p>Most of what an epoch replaces is summaries and indexes, and ten minutes of those would fill
+ * the disks. So a retained snapshot always keeps its {@link Family#RECORD}, but the rest only while
+ * that takes little room.
  */
 final class Collector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
   /** Listing the blobs of a cluster is not cheap. */
-  private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(5);
 
   private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a snapshot stays whole after the next, whatever room it takes. */
+  static final Duration WHOLE_FOR = Duration.ofSeconds(30);
+
+  /** Beyond that, old snapshots may keep this much besides their record. */
+  static final long SPARE_BYTES_PER_SHARD = 16 << 20;
 
   private final Storage storage;
   private final long retentionNanos;
@@ -48,12 +57,13 @@ final class Collector implements AutoCloseable {
   private volatile Manifest newest;
   private volatile boolean closed;
 
-  /** For each blob, the last epoch that names it, of those up to {@link #indexed}. */
-  private final Long2LongMap lastNamed = new Long2LongOpenHashMap();
+  /** Those of the epochs up to {@link #indexed}. */
+  private final NamedBlobs named = new NamedBlobs();
 
   private long indexed = -1;
   private long trimmed = -1;
-  private long collected = -1;
+  private long retired = -1;
+  private long stripped = -1;
 
   /** The clock is monotonic, in nanoseconds. */
   Collector(Storage storage, Duration retention, LongSupplier clock) {
@@ -96,17 +106,21 @@ final class Collector implements AutoCloseable {
   }
 
   void collect() throws IOException, DeposedException {
-    long expired = expiredBefore();
+    long expired = publishedFor(retentionNanos);
+    long dated = publishedFor(WHOLE_FOR.toNanos());
     Manifest latest = newest;
     if (latest == null) {
       return;
     }
-    if (expired > collected) {
-      if (expired > storage.pointer().oldest()) {
+    if (expired > retired || dated > stripped) {
+      if (expired > retired && expired > storage.pointer().oldest()) {
         storage.pointer().retireBefore(expired);
       }
+      index(latest);
+      named.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());
       deleteBlobs(latest);
-      collected = expired;
+      retired = expired;
+      stripped = dated;
     }
     if (latest.epoch() > trimmed) {
       storage.log().trim(latest.cut());
@@ -132,20 +146,20 @@ final class Collector implements AutoCloseable {
     }
   }
 
-  /** The newest epoch that has been published for the whole retention, or 0. */
-  private synchronized long expiredBefore() {
+  /** The newest epoch that has been published for so long, or 0. */
+  private synchronized long publishedFor(long nanos) {
     long now = clock.getAsLong();
-    long expired = 0;
+    long epoch = 0;
     for (var seen : seenAt.entrySet()) {
-      if (now - seen.getValue() >= retentionNanos) {
-        expired = seen.getKey();
+      if (now - seen.getValue() >= nanos) {
+        epoch = seen.getKey();
       }
     }
-    seenAt.headMap(expired).clear();
-    return expired;
+    seenAt.headMap(Math.min(retired, stripped)).clear();
+    return epoch;
   }
 
-  private void deleteBlobs(Manifest latest) throws IOException {
+  private void index(Manifest latest) throws IOException {
     // A rival may have retired even `latest`, whose blobs live on in snapshots not seen here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
@@ -154,26 +168,18 @@ final class Collector implements AutoCloseable {
       if (manifest == null) {
         throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
       }
-      index(manifest);
+      named.add(manifest);
+      indexed = epoch;
     }
-    lastNamed.values().removeIf(epoch -> epoch < oldest);
+    named.retireBefore(oldest);
+  }
+
+  private void deleteBlobs(Manifest latest) throws IOException {
     for (Blobs.Listed blob : storage.blobs().list()) {
-      if (blob.epoch() <= latest.epoch() && !lastNamed.containsKey(blob.id())) {
+      if (blob.epoch() <= latest.epoch() && !named.contains(blob.id())) {
         storage.blobs().delete(blob.id());
       }
     }
-  }
-
-  private void index(Manifest manifest) {
-    long epoch = manifest.epoch();
-    manifest
-        .segments()
-        .forEach(stack -> stack.forEach(segment -> lastNamed.put(segment.blob(), epoch)));
-    manifest
-        .resolution()
-        .modelAddresses()
-        .forEach(address -> lastNamed.put(StoredModels.blobOf(address), epoch));
-    indexed = epoch;
   }
 
   @Override

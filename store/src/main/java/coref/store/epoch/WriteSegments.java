@@ -6,10 +6,13 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.store.Family;
 import coref.store.Segment;
 import coref.store.compaction.Compactor;
+import coref.store.segment.SegmentFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,15 +26,23 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     EpochShard rows = (EpochShard) shard;
-    Compactor compactor =
-        new Compactor(Site.current().segments(), epoch, limits, shard.sharding(), shard.index());
-    try {
-      Compactor.Result result = compactor.add(rows.segments(), rows.published(), rows.written());
+    List<Segment> stack = new ArrayList<>();
+    for (Family family : Family.values()) {
+      Compactor.Result result = write(family, rows);
       tally.add(DELTA_BYTES, result.deltaBytes());
       tally.add(COMPACTED_BYTES, result.compactedBytes());
-      ByteWriter note = new ByteWriter();
-      Segment.write(result.stack(), note);
-      tally.note(note.toBytes());
+      stack.addAll(result.stack());
+    }
+    ByteWriter note = new ByteWriter();
+    Segment.write(stack, note);
+    tally.note(note.toBytes());
+  }
+
+  private Compactor.Result write(Family family, EpochShard rows) {
+    SegmentFolder folder = Site.current().segments();
+    try {
+      return new Compactor(folder, epoch, limits, family, rows.sharding(), rows.index())
+          .add(rows.segments(), rows.published(), rows.written());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.Blobs;
 import coref.store.DiskReserve;
+import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Segment;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's copies of segments: a cache of {@link Blobs} that several processes may share, and that
  * may be lost at any time. A file stays while some process has a view of it, and about a minute
- * longer. Thread-safe.
+ * longer, unless the shard server {@linkplain #deleteReleased deletes it}. Thread-safe.
  */
 public final class SegmentFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFolder.class);
@@ -45,6 +46,7 @@ public final class SegmentFolder implements AutoCloseable {
     final LocalCopy copy;
     int views;
     int idleSweeps;
+    boolean released;
 
     Use(LocalCopy copy) {
       this.copy = copy;
@@ -104,7 +106,8 @@ public final class SegmentFolder implements AutoCloseable {
    *
    * @return nothing if the segment would change nothing
    */
-  public Optional<Segment> write(long epoch, long firstKey, long lastKey, Contents contents)
+  public Optional<Segment> write(
+      long epoch, Family family, long firstKey, long lastKey, Contents contents)
       throws IOException {
     Path file = temporary();
     synchronized (this) {
@@ -121,7 +124,8 @@ public final class SegmentFolder implements AutoCloseable {
         checksum = writer.finish();
       }
       Segment segment =
-          new Segment(blobs.put(file, epoch), Files.size(file), checksum, firstKey, lastKey);
+          new Segment(
+              family, blobs.put(file, epoch), Files.size(file), checksum, firstKey, lastKey);
       Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
       return Optional.of(segment);
     } finally {
@@ -155,6 +159,7 @@ public final class SegmentFolder implements AutoCloseable {
               fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs)));
       use.views++;
       use.idleSweeps = 0;
+      use.released = false;
       held.add(use);
     }
     return held;
@@ -167,11 +172,40 @@ public final class SegmentFolder implements AutoCloseable {
     }
   }
 
+  /**
+   * Deletes the files that this process once opened, and has not wanted since before the last call.
+   * Only the process that keeps the node's shards open can know that nobody will want those. It
+   * takes two calls, so that a shard that is being opened again and again keeps its files.
+   */
+  public void deleteReleased() {
+    List<Path> released = new ArrayList<>();
+    synchronized (this) {
+      for (var entry : List.copyOf(uses.entrySet())) {
+        Use use = entry.getValue();
+        if (use.released) {
+          uses.remove(entry.getKey()).copy.unmap();
+          released.add(entry.getKey());
+        }
+        use.released = use.views == 0;
+      }
+    }
+    try {
+      for (Path file : released) {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      LOG.warn("could not delete from {}: {}", folder, e.toString());
+    }
+  }
+
+  /** A deleted file keeps its room on the disk for as long as it is mapped. */
   private void unmapIdle(int sweeps) {
-    uses.values()
+    uses.entrySet()
         .removeIf(
-            use -> {
-              boolean idle = use.views == 0 && use.idleSweeps++ >= sweeps;
+            entry -> {
+              Use use = entry.getValue();
+              boolean idle =
+                  use.views == 0 && (use.idleSweeps++ >= sweeps || !Files.exists(entry.getKey()));
               if (idle) {
                 use.copy.unmap();
               }

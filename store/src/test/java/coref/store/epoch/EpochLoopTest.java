@@ -12,8 +12,11 @@ import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.store.Blobs;
+import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
+import coref.store.EpochReport;
+import coref.store.Family;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import coref.store.Segment;
@@ -22,9 +25,11 @@ import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -347,6 +352,41 @@ final class EpochLoopTest {
     assertThat(storedBlobs())
         .isEqualTo(blobsOf(fourth, pending))
         .isNotEqualTo(blobsOf(third, fourth, pending));
+  }
+
+  /** Publishes a snapshot whose two files replace all before, and claim to have this size. */
+  private Manifest publishFiles(long bytes) throws Exception {
+    long epoch = pointer().latest().epoch() + 1;
+    List<Segment> stack = new ArrayList<>();
+    for (Family family : List.of(Family.RECORD, Family.DIRECTORY)) {
+      long blob = local.storage.blobs().put(Files.createTempFile(folder, "blob", ""), epoch);
+      stack.add(new Segment(family, blob, bytes, 0, 0, Long.MAX_VALUE));
+    }
+    Manifest next =
+        new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, List.of(stack), EpochReport.NONE);
+    pointer().publish(next);
+    return next;
+  }
+
+  @Test
+  void oldSnapshotsKeepTheirRecordAndOnlySoMuchOfTheRest() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    Collector collector = new Collector(local.storage, Duration.ofHours(1), clock::get);
+    Manifest[] epochs = new Manifest[4];
+    for (int i = 0; i < epochs.length; i++) {
+      epochs[i] = publishFiles(Collector.SPARE_BYTES_PER_SHARD / 2);
+      collector.saw(epochs[i]);
+    }
+    clock.set(Collector.WHOLE_FOR.toNanos() - 1);
+    collector.collect();
+    assertThat(storedBlobs()).isEqualTo(blobsOf(epochs));
+
+    clock.incrementAndGet();
+    collector.collect();
+    Set<Long> expected = new HashSet<>(blobsOf(epochs[1], epochs[2], epochs[3]));
+    expected.add(epochs[0].recordOf(0).get(0).blob());
+    assertThat(storedBlobs()).isEqualTo(expected);
+    assertThat(pointer().at(1)).contains(epochs[0]);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
@@ -12,6 +13,7 @@ import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.store.Cut;
 import coref.store.EpochReport;
+import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Seeds;
 import coref.store.Segment;
@@ -40,7 +42,9 @@ final class ShardTest {
   private static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
   private static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
   private static final Table SCRATCH = new Table(5, "scratch", Table.Kind.SCRATCH);
-  private static final List<Table> TABLES = List.of(TEXT, PACKED, SCRATCH);
+  private static final List<Table> TABLES =
+      List.of(
+          TEXT, PACKED, SCRATCH, Tables.REDIRECTS, Tables.of(0).keys(), Tables.of(0).entities());
   private static final Sharding SHARDING = new Sharding(3);
   private static final int SHARD = 2;
 
@@ -202,6 +206,27 @@ final class ShardTest {
     }
     long written = 3 * live;
     assertThat(compactedBytes).isLessThan(5 * written);
+  }
+
+  @Test
+  void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
+    Table keys = Tables.of(0).keys();
+    for (int i = 0; i < 2; i++) {
+      epoch(
+          1,
+          limits(1, 1 << 20),
+          shard -> {
+            for (int rows = 0; rows < 2000; rows++) {
+              List.of(Tables.REDIRECTS, PACKED, keys)
+                  .forEach(table -> shard.put(table, freshKey(), row(100)));
+            }
+          });
+    }
+    List<Segment> before = manifest.segments().get(SHARD);
+    epoch(1, limits(1, 1 << 20), shard -> shard.clear(keys));
+    assertThat(manifest.segments().get(SHARD))
+        .hasSize(4)
+        .isEqualTo(before.stream().filter(one -> one.family() != Family.GENERATION_0).toList());
   }
 
   private long storedBytes() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.store.Blobs;
+import coref.store.Family;
 import coref.store.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,12 @@ final class SegmentFolderTest {
     folder = new SegmentFolder(path, blobs);
     Segment segment =
         folder
-            .write(1, 0, Long.MAX_VALUE, writer -> writer.write(PACKED, SegmentTest.cursor(rows)))
+            .write(
+                1,
+                Family.DIRECTORY,
+                0,
+                Long.MAX_VALUE,
+                writer -> writer.write(PACKED, SegmentTest.cursor(rows)))
             .orElseThrow();
     stack = List.of(segment);
     file = folder.fileOf(segment);
@@ -166,6 +172,25 @@ final class SegmentFolderTest {
       sweep(folder, other);
       assertThat(path).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void theServerSoonDeletesWhatItHasReleasedAndNothingElse() throws IOException {
+    folder.deleteReleased();
+    folder.deleteReleased();
+    assertThat(file).as("written, and not yet loaded").exists();
+    try (SegmentFolder executor = new SegmentFolder(path, blobs);
+        ShardView task = executor.open(stack)) {
+      for (int attempt = 0; attempt < 3; attempt++) {
+        folder.open(stack).close();
+        folder.deleteReleased();
+        assertThat(file).exists();
+      }
+      folder.deleteReleased();
+      assertThat(path).isEmptyDirectory();
+      requireEveryRow(task);
+    }
+    requireEveryRowAfterFetches(1);
   }
 
   @Test

@@ -1,0 +1,31 @@
+package coref.store.compaction;
+
+import coref.inference.stage.Table;
+import coref.store.Family;
+import coref.store.segment.Layer;
+import coref.store.segment.RowCursor;
+import java.util.List;
+
+/** What one stage's writes say of one family's tables. */
+record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements Layer {
+  static Layer of(Layer writes, Family family) {
+    List<Table> tables =
+        writes.tables().stream().filter(table -> Family.of(table.id()) == family).toList();
+    return new FamilyLayer(writes, tables, writes.cleared() & family.tables());
+  }
+
+  @Override
+  public byte[] get(int table, long key) {
+    return writes.get(table, key);
+  }
+
+  @Override
+  public RowCursor cursor(int table, long first, long last) {
+    return writes.cursor(table, first, last);
+  }
+
+  @Override
+  public long bytes(int table, long first, long last) {
+    return writes.bytes(table, first, last);
+  }
+}
