@@ -34,13 +34,27 @@ A stale model matters less than we feared. After ten days (30% growth) on 150,00
 | from scratch, on the base's model | .9540 | .9565 | .9574 | .8313 |
 | from scratch, on a new model | .9529 | .9559 | .9560 | .8224 |
 
-B-cubed F1 at commit `c590914`; `coref bench --quality` makes the first and last rows. So a refit
-waits for a doubling. But a load that grew the corpus by a quarter ends in one, so that it does not
-fall on some later day's clock. While ingest is busy only a quadrupling starts one.
+B-cubed F1 at commit `c590914`; `coref bench --quality` makes the first and last rows.
+
+Our first rule refitted at every doubling, and at the end of any load that grew the corpus by a
+quarter. Loading 800,000 mentions in twelve epochs then took 320 CPU-seconds against 110 in one, and
+on real nodes an epoch that ended a refit filled the disks. So we asked what a far staler model
+loses, by fitting on the first part of those 800,000 and resolving them all (`resolve --save-model`,
+then `--model`; commit `6b7ed3f`):
+
+| fitted on | all | 1/2 | 1/4 | 1/16 |
+| --- | --- | --- | --- | --- |
+| precision | .9621 | .9611 | .9613 | .9587 |
+| F1 | .9523 | .9524 | .9525 | .9507 |
+
+Nearly nothing: the odds against a match and the weights of unseen values both grow with the corpus,
+which is our guess at why. Now a refit waits for eightfold growth, or fourfold at the end of a load,
+so that it does not fall on the clock of a day soon after. Only young models, whose samples were
+short, are refitted at every doubling. This rests on our generator, whose mentions are alike from
+first to last. A register that takes on a new kind of source should ask for a refit.
 
 ## What it costs
 
-A large base is resolved once, and rescored and reviewed one to two more times. The second
+A refit costs about two thirds of resolving from scratch (77 against 110 CPU-seconds). The second
 generation doubles the entities' and the index's disk while it is built. Drawing the sample reads
-all text in one stage, which delays that one epoch. A model whose odds took the corpus's size as a
-parameter would need far fewer refits during a load; we have not tried that.
+all text in one stage, which delays that one epoch.

@@ -19,13 +19,18 @@ import java.util.concurrent.CompletableFuture;
  * tiny, or that this epoch has more than doubled, goes through all of it at once.
  */
 final class Refitting {
-  /** Growth since the fit that calls for another: at once, or at the first pause in ingest. */
-  private static final double GROWTH_WHILE_BUSY = 4;
+  /**
+   * The growth since the fit that calls for another, at the next pause in ingest. A refit costs
+   * most of what resolving the corpus again would, and a model that is 16 times too small loses
+   * 0.002 of F1.
+   */
+  private static final int GROWTH = 8;
 
-  private static final double GROWTH = 2;
+  /** With this much, it does not wait for a pause. */
+  private static final int GROWTH_WHILE_BUSY = 32;
 
-  /** A load that grows the corpus this much ends in a refit, so that many days need none. */
-  private static final double GROWTH_IN_ONE_LOAD = 1.25;
+  /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
+  private static final long YOUNG = 50_000;
 
   private static final long TINY = 10_000;
 
@@ -101,8 +106,10 @@ final class Refitting {
   }
 
   private static boolean isOutgrown(Fitted model, Resolution previous, long mentions) {
-    long beforeLoad = Math.max(model.corpusSize(), previous.mentionsWhenSettled());
-    return mentions >= Math.min(GROWTH * model.corpusSize(), GROWTH_IN_ONE_LOAD * beforeLoad);
+    // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
+    boolean loaded = 4 * mentions >= 5 * previous.mentionsWhenSettled();
+    int growth = model.corpusSize() < YOUNG ? 2 : loaded ? GROWTH / 2 : GROWTH;
+    return mentions >= growth * model.corpusSize();
   }
 
   private State fit(Workers workers, State state, long mentions, boolean urgent, boolean paused) {

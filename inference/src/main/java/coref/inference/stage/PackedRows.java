@@ -52,7 +52,7 @@ final class PackedRows {
     written += row.length;
     if (row.length >= LARGEST_CHUNK / 8) {
       chunks.add(row);
-      return (long) (chunks.size() - 1) << 2 * OFFSET_BITS;
+      return (long) (chunks.size() - 1) << (2 * OFFSET_BITS);
     }
     if (open < 0 || used + row.length >= chunks.get(open).length) {
       chunks.add(new byte[(int) Math.min(LARGEST_CHUNK, row.length + 256 + written / 8)]);
@@ -65,7 +65,7 @@ final class PackedRows {
   }
 
   private static byte[] read(List<byte[]> chunks, long place) {
-    byte[] chunk = chunks.get((int) (place >> 2 * OFFSET_BITS));
+    byte[] chunk = chunks.get((int) (place >> (2 * OFFSET_BITS)));
     int offset = (int) (place >> OFFSET_BITS) & (LARGEST_CHUNK - 1);
     int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
     return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
