@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
 
 /** A corpus that is resolved in memory. Mentions may be added again and again. */
 public final class Resolver implements AutoCloseable {
@@ -31,7 +32,7 @@ public final class Resolver implements AutoCloseable {
   private final Distributor distributor;
   private final Tally totals = new Tally();
   private final List<Tally> rounds = new ArrayList<>();
-  private Consumer<Stage> observer = stage -> {};
+  private UnaryOperator<Stage> interceptor = stage -> stage;
   private Resolution resolution = Resolution.EMPTY;
 
   /** With a null model, one is fitted. The answer does not depend on the threads. */
@@ -42,7 +43,16 @@ public final class Resolver implements AutoCloseable {
 
   /** Tells the observer of each stage as it begins. */
   public void observe(Consumer<Stage> observer) {
-    this.observer = observer;
+    intercept(
+        stage -> {
+          observer.accept(stage);
+          return stage;
+        });
+  }
+
+  /** Runs what the interceptor makes of each stage in its place. */
+  public void intercept(UnaryOperator<Stage> interceptor) {
+    this.interceptor = interceptor;
   }
 
   /** Takes up the mentions, and goes on until the search has settled. */
@@ -70,8 +80,7 @@ public final class Resolver implements AutoCloseable {
 
           @Override
           public Tally run(Stage stage) {
-            observer.accept(stage);
-            return workers.run(stage);
+            return workers.run(interceptor.apply(stage));
           }
         };
     Distributor.Outcome outcome = distributor.advance(observed, resolution, source, refit);

@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Change;
+import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
@@ -23,6 +24,9 @@ import java.util.List;
  * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and
  * it can tell a hot name by counting its own. A hot name is divided by a further key, and a hot
  * further key at random. Shards may judge differently: scored edges mend every cut.
+ *
+ * <p>If very many mentions of one entity are revised, only a group of them goes to its home, which
+ * keeps the id alive. The others start afresh like new ones, and find it again by their edges.
  */
 record Dispatch(Context context) implements Stage {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
@@ -33,6 +37,8 @@ record Dispatch(Context context) implements Stage {
     Model model = context.model();
     Lookup lookup = new Lookup(shard, context.tables());
     List<Arrival> arrivals = new ArrayList<>();
+    Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
+    long mostRevised = Math.max(4, GROUP / shard.sharding().shards());
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
@@ -43,7 +49,11 @@ record Dispatch(Context context) implements Stage {
           } else {
             Assignment now = lookup.assignment(handle);
             Revision.withdraw(now, handle, model.summarize(change.replaced()), mail);
-            Revision.place(now.entity(), handle, summary, mail);
+            if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < mostRevised) {
+              Revision.place(now.entity(), handle, summary, mail);
+            } else {
+              arrivals.add(Arrival.of(handle, summary));
+            }
           }
           return true;
         });

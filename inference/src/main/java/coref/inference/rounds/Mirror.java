@@ -21,7 +21,7 @@ import coref.model.Model;
  * slice the two generations hold the same partition, under the same ids.
  *
  * <p>Slices go by entity, so that a small one is built once, and by page within a large one, so
- * that no home is sent millions of mentions at a time.
+ * that an epoch takes its share of a giant and no more.
  *
  * @param context of the generation that is being filled
  * @param dispatched whether the epoch's revisions have reached their entities yet
@@ -32,6 +32,7 @@ record Mirror(Context context, Slice slice, boolean dispatched) implements Stage
     Model model = context.model();
     Lookup live = new Lookup(shard, Tables.of(1 - context.generation()));
     Lookup mirror = new Lookup(shard, context.tables());
+    Bundles bundles = new Bundles(context, shard, mail);
     long first = slice.first(Long.MAX_VALUE);
     long last = slice.last(Long.MAX_VALUE);
     shard.scan(
@@ -56,10 +57,11 @@ record Mirror(Context context, Slice slice, boolean dispatched) implements Stage
               Revision.withdraw(
                   mirrored, handle, model.summarize(replaced == null ? now : replaced), mail);
             }
-            Revision.place(assignment.entity(), handle, model.summarize(now), mail);
+            bundles.add(assignment, handle, model.summarize(now));
           }
           return true;
         });
+    bundles.flush();
   }
 
   private static long turn(Assignment assignment) {

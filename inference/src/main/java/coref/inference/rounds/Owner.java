@@ -15,8 +15,6 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Tally;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
 import coref.model.Model;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -164,11 +162,7 @@ final class Owner {
   }
 
   private long writePage(SuperEntity group, long entity, long[] handles) {
-    long page = Sharding.beside(group.host, Hashes.of(handles[0], context.epoch()));
-    while (shard.get(tables.pages(), page) != null) {
-      page = Sharding.beside(page, page + 1);
-    }
-    shard.put(tables.pages(), page, new ByteWriter().longs(handles).toBytes());
+    long page = Pages.write(handles, group.host, context, shard);
     for (long handle : handles) {
       Outcomes.assign(handle, new Assignment(entity, page), mail);
     }

@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Members.Page;
@@ -15,21 +16,31 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells an entity's home to take a mention's old summary out, or to put one in. */
+/**
+ * Tells an entity's home to take a mention's old summary out, or to put one in.
+ *
+ * @param handle or {@link Ids#NONE} if {@code summary} is a row of sealed sub-entities
+ */
 record Revision(boolean withdraws, long handle, long page, byte[] summary) {
   static void withdraw(Assignment from, long handle, Summary summary, Mail mail) {
-    send(from.entity(), true, handle, from.page(), summary, mail);
+    send(from.entity(), true, handle, from.page(), Part.pack(summary), mail);
   }
 
   static void place(long entity, long handle, Summary summary, Mail mail) {
-    send(entity, false, handle, Ids.NONE, summary, mail);
+    send(entity, false, handle, Ids.NONE, Part.pack(summary), mail);
+  }
+
+  /** Puts in sub-entities whose pages and assignments the sender has written. */
+  static void placeSealed(long entity, Whole sealed, Mail mail) {
+    byte[] row = StoredEntity.row(sealed.parts(), sealed.summary(), true, 0);
+    send(entity, false, Ids.NONE, Ids.NONE, row, mail);
   }
 
   private static void send(
-      long entity, boolean withdraws, long handle, long page, Summary summary, Mail mail) {
+      long entity, boolean withdraws, long handle, long page, byte[] summary, Mail mail) {
 
     ByteWriter out = mail.send(Channels.REVISIONS, entity).fixed64(entity);
-    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(Part.pack(summary));
+    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
   }
 
   /** By entity. */
@@ -64,11 +75,13 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
     return parts;
   }
 
-  /** The mentions that are put in, each assigned to the entity and on no page. */
+  /** The parts that are put in. Each single mention is assigned to the entity, on no page. */
   static List<Part> placed(long entity, List<Revision> all, Model model, Mail mail) {
     List<Part> parts = new ArrayList<>();
     for (Revision revision : all) {
-      if (!revision.withdraws) {
+      if (revision.handle == Ids.NONE) {
+        parts.addAll(new StoredEntity(entity, revision.summary, model, 0).parts());
+      } else if (!revision.withdraws) {
         parts.add(Part.mention(entity, revision.handle, revision.read(model), 0));
         Outcomes.assign(revision.handle, new Assignment(entity, Ids.NONE), mail);
       }

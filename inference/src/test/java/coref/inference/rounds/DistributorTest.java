@@ -162,6 +162,43 @@ final class DistributorTest {
   }
 
   @Test
+  void aGiantIsRevisedAndRescoredWithoutItsHomeBeingSentEveryMention() {
+    Map<String, String> attrs = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+    List<Mention> giant = new ArrayList<>();
+    List<Mention> revised = new ArrayList<>();
+    for (int i = 0; i < 12_000; i++) {
+      giant.add(person("g" + i, "Maria Okafor", attrs));
+      revised.add(
+          new Mention(
+              "g" + i, null, Mention.Type.PERSON, "Maria A. Okafor", attrs, null, 1, Map.of()));
+    }
+    try (Resolver resolver = new Resolver(4, 2, Settings.STANDARD, null)) {
+      resolver.resolve(send(people.mentions("m", 3000, 700)));
+      resolver.resolve(send(giant));
+      long entity = Audit.of(resolver, corpus).get("g0");
+      AtomicInteger most = new AtomicInteger();
+      resolver.intercept(
+          stage ->
+              (shard, mail, tally) -> {
+                Revision.receive(mail)
+                    .drain(
+                        (home, sent) -> {
+                          sent.removeIf(Revision::withdraws);
+                          most.accumulateAndGet(sent.size(), Math::max);
+                        });
+                stage.run(shard, mail, tally);
+              });
+      resolver.advance(send(revised), true);
+      Audit.of(resolver, corpus);
+      resolver.resolve(source(List.of()));
+      Map<String, Long> after = Audit.of(resolver, corpus);
+      assertThat(giant).allMatch(mention -> after.get(mention.id()) == entity);
+      assertThat(resolver.resolution().generation()).as("after two refits").isZero();
+      assertThat(most.get()).isBetween(1, 5000);
+    }
+  }
+
+  @Test
   void newEvidenceJoinsOldEntitiesAndTheLargerKeepsItsId() {
     Map<String, String> first = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
     Map<String, String> second = Map.of("address", "17 polwicksen Road", "city", "dorgan");
