@@ -21,8 +21,8 @@ import java.util.TreeMap;
  * family name, or one first word), and shows how an entity's mentions differ, and how relatives do.
  */
 public final class Sample {
-  private static final int UNIFORM = 60_000;
-  private static final int BY_CLAN = 30_000;
+  private static final int UNIFORM = 40_000;
+  private static final int BY_CLAN = 15_000;
   private static final int PER_CLAN = 400;
 
   /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
@@ -120,7 +120,7 @@ public final class Sample {
                     Features.of(mention),
                     drawn.containsKey(id),
                     uniform.isWhole() || byClan.containsKey(id))));
-    return new Fit(type, offered[type.ordinal()], observations);
+    return new Fit(type == Mention.Type.PERSON, offered[type.ordinal()], observations);
   }
 
   private static Map<Long, Mention> mentions(Reservoir reservoir, Mention.Type type) {

@@ -182,6 +182,17 @@ class ModelTest {
     assertFoundAndJoined(company(name, home(attrs)), company(name, home(attrs)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10, 1000})
+  void aCorpusOfOnePersonIsOneEntity(int mentions) {
+    Mention maria = person("Maria Okafor", "birth_date", "1971-04-09", "city", "Leeds");
+    List<Mention> corpus = new ArrayList<>();
+    for (int i = 0; i < mentions; i++) {
+      corpus.add(new Mention("m" + i, null, maria.type(), maria.name(), maria.attrs(), null));
+    }
+    assertThat(gain(Register.fit(corpus), maria, maria)).isPositive();
+  }
+
   @Test
   void theFitDoesNotDependOnTheOrderOfMentions() {
     List<Mention> shuffled = new ArrayList<>(CORPUS);

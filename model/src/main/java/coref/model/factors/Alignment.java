@@ -12,8 +12,6 @@ final class Alignment {
   /** The odds against a company's name being cut short. */
   private static final int SHORTENED = Value.units(2);
 
-  private static final double MEAN = 0;
-
   private final Value name;
   private final Value leader;
   private final boolean person;
@@ -50,12 +48,13 @@ final class Alignment {
   }
 
   private Link link(Relation leftover) {
-    int a = name.weightWithout(looseInName);
-    int b = leader.weightWithout(looseInLeader);
-    int paired =
-        Math.min(a, b)
-            + (person || (looseInName | looseInLeader) == 0 ? 0 : (int) (MEAN * Math.abs(a - b)));
-    return new Link(relation.worse(leftover), Math.max(0, paired - doubt));
+    int whole = Math.min(name.weight, leader.weight);
+    if (leftover.isRivalry() && name.joined().equals(leader.joined())) {
+      // A space is out of place.
+      return new Link(Relation.TYPO, whole);
+    }
+    int paired = Math.min(name.weightWithout(looseInName), leader.weightWithout(looseInLeader));
+    return new Link(relation.worse(leftover), Math.max(0, Math.min(whole, paired - doubt)));
   }
 
   /** Middle names come and go. A first or last name that the other lacks tells more. */

@@ -19,10 +19,10 @@ import java.util.Arrays;
  */
 public final class Circumstances {
   /** The share of its weight that a new value costs an entity that has very many. */
-  private static final double SPREAD = 0.5;
+  private static final double SPREAD = 0.6;
 
   /** Half of that cost is reached at this many mentions' worth of distinct values. */
-  private static final double ROOM = 3;
+  private static final double ROOM = 7;
 
   /** A rare value is seldom shared by chance, so only this share of it counts as spread. */
   private static final double RARE = 0.2;
@@ -117,7 +117,7 @@ public final class Circumstances {
   }
 
   /** The weight of all values of all mentions. */
-  public long weight() {
+  long weight() {
     return sums.total;
   }
 

@@ -7,6 +7,9 @@ final class Codes {
   /** A code is one slip away from some forty others, any of which a stranger may have. */
   private static final int SLIP = Value.units(3.5);
 
+  /** An identifier is all but unique, but where numbers are dealt in order its neighbours exist. */
+  private static final int DENSE = Value.units(1.5 * TraitValues.SUREST);
+
   private Codes() {}
 
   static Link compareDates(Value value, Value leader) {
@@ -17,13 +20,21 @@ final class Codes {
       return new Link(a.length() < b.length() ? Relation.PART : Relation.REFINEMENT, evidence);
     }
     int length = Math.min(a.length(), b.length());
-    if (length == 8
-        && a.regionMatches(0, b, 0, 4)
-        && a.regionMatches(4, b, 6, 2)
-        && a.regionMatches(6, b, 4, 2)) {
+    if (length == 4
+        && Math.abs(Integer.parseInt(a, 0, 4, 10) - Integer.parseInt(b, 0, 4, 10)) == 1) {
+      // A year that was worked out from an age.
+      return new Link(Relation.TYPO, evidence);
+    }
+    if (swapDayAndMonth(a).startsWith(b) || swapDayAndMonth(b).startsWith(a)) {
       return new Link(Relation.TYPO, evidence);
     }
     return slips(a.substring(0, length), b.substring(0, length), length / 2 - 2, evidence);
+  }
+
+  private static String swapDayAndMonth(String date) {
+    return date.length() < 8
+        ? date
+        : date.substring(0, 4) + date.substring(6) + date.substring(4, 6);
   }
 
   static Link compareIdentifiers(Value value, Value leader) {
@@ -33,7 +44,7 @@ final class Codes {
       // Those who register together get neighbouring numbers.
       return new Link(Relation.VARIANT, 0);
     }
-    return slips(a, b, Math.min(2, a.length() / 3), Math.min(value.weight, leader.weight));
+    return slips(a, b, Math.min(2, a.length() / 3), Math.min(value.weight, leader.weight) - DENSE);
   }
 
   private static Link slips(String a, String b, int most, int evidence) {

@@ -1,5 +1,6 @@
 package coref.model.factors;
 
+import coref.model.Model;
 import coref.model.features.Field;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,8 @@ public final class FieldValues {
 
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC = 2;
+
+  private static final double WORDS = 0.25;
 
   /** In nats: a value that more than some seven entities have is common. */
   private static final double FEW = 2;
@@ -68,7 +71,7 @@ public final class FieldValues {
             ? PARTS_OF_A_VALUE + (tokens.length > 4 ? LONG : 0)
             : ITEMS_OR_WORDS;
     worth =
-        Math.min(sum, most * Math.max(1, Math.sqrt((double) tokens.length / MOST_TOKENS)) * rarest);
+        Math.max(Math.min(sum, most * rarest), field.shape() == Field.Shape.TEXT ? WORDS * sum : 0);
   }
 
   /** The circumstances of one mention. */
@@ -85,6 +88,11 @@ public final class FieldValues {
       field.addTo(bag, independent, weights.unique() - FEW);
     }
     return new Circumstances(bag, 1, ambiguity);
+  }
+
+  /** In nats: what a mention's fields can earn at most. */
+  public static double weight(List<Field> fields, Weights weights) {
+    return (double) of(fields, 0, weights).weight() / Model.NAT;
   }
 
   /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */

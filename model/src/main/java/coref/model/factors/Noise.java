@@ -12,7 +12,8 @@ import coref.model.Model;
  * @param rivalry for a value that is common within the entity: see {@link #rivalry(Relation, long,
  *     long)}
  */
-public record Noise(Trait trait, boolean person, long[] first, long[] again, long[] rivalry) {
+public record Noise(
+    Trait trait, boolean person, long kept, long[] first, long[] again, long[] rivalry) {
   /** A value with this share of the mentions is no accident. */
   private static final double NO_ACCIDENT = 0.25;
 
@@ -24,7 +25,10 @@ public record Noise(Trait trait, boolean person, long[] first, long[] again, lon
 
   /** What a value's first mention earns. */
   long score(Link link) {
-    return (long) link.evidence() * Value.UNIT
+    return (long) link.evidence()
+            * (link.relation() == Relation.CONFLICT || link.relation() == Relation.VARIANT
+                ? kept / 8
+                : Value.UNIT)
         - first[link.relation().ordinal()]
         - again[link.inherited().ordinal()];
   }
@@ -61,10 +65,10 @@ public record Noise(Trait trait, boolean person, long[] first, long[] again, lon
   }
 
   void writeTo(ByteWriter out) {
-    out.longs(first).longs(again).longs(rivalry);
+    out.varint(kept).longs(first).longs(again).longs(rivalry);
   }
 
   static Noise read(Trait trait, boolean person, ByteReader in) {
-    return new Noise(trait, person, in.longs(), in.longs(), in.longs());
+    return new Noise(trait, person, in.varint(), in.longs(), in.longs(), in.longs());
   }
 }

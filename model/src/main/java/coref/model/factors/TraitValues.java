@@ -3,14 +3,16 @@ package coref.model.factors;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import coref.model.features.Name;
+import java.util.Arrays;
 import java.util.List;
 
 /** Weighs a mention's name, birth date and identifier. */
 public final class TraitValues {
   /** However rare, a value leaves this much doubt: about one name in fifty has a namesake. */
-  private static final double SUREST = 4;
+  public static final double SUREST = 4;
 
   private static final double INITIAL = 3;
+  private static final double JUNIOR = 5;
   private static final double LONGNAME = 0.15;
 
   private TraitValues() {}
@@ -87,7 +89,12 @@ public final class TraitValues {
       units[i] = Value.units(nats[i]);
     }
     return new Value(
-        words.toArray(new String[0]), units, !weights.person() && name.qualifier() != null);
+        words.toArray(new String[0]),
+        units,
+        last == 0 || !weights.person()
+            ? Arrays.stream(units).sum()
+            : Math.min(Arrays.stream(units).sum(), Value.units(weights.unique() + JUNIOR)),
+        !weights.person() && name.qualifier() != null);
   }
 
   private static double date(String digits, Weights weights) {

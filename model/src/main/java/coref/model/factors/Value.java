@@ -24,6 +24,7 @@ public final class Value implements Comparable<Value> {
   /** For each word, how unlikely it is that a stranger has it too. */
   final int[] weights;
 
+  /** Of the whole, which may be less than its words' sum. */
   final int weight;
 
   /** Of a company's name: whether a legal form came with it. */
@@ -35,22 +36,24 @@ public final class Value implements Comparable<Value> {
   /** By word, once it has been asked for. */
   private int[] letters;
 
-  Value(String[] words, int[] weights, boolean complete) {
+  private String joined;
+
+  Value(String[] words, int[] weights, int weight, boolean complete) {
     this.complete = complete;
     this.words = words;
     this.weights = weights;
-    int sum = 0;
+
     long code = complete ? 1 : 0;
     for (int i = 0; i < words.length; i++) {
-      sum += weights[i];
+
       code = Hashes.of(code, Hashes.of(words[i]));
     }
-    this.weight = sum;
+    this.weight = weight;
     this.fingerprint = code;
   }
 
   Value(String code, int weight) {
-    this(new String[] {code}, new int[] {weight}, false);
+    this(new String[] {code}, new int[] {weight}, weight, false);
   }
 
   static int units(double nats) {
@@ -67,6 +70,14 @@ public final class Value implements Comparable<Value> {
 
   String last() {
     return words[words.length - 1];
+  }
+
+  /** The words without spaces. */
+  String joined() {
+    if (joined == null) {
+      joined = String.join("", words);
+    }
+    return joined;
   }
 
   /** A bit for each letter of a word, and the sign bit if it is among the nicknames. */
@@ -86,9 +97,9 @@ public final class Value implements Comparable<Value> {
 
   /** The weight of the words whose bits are not set. */
   int weightWithout(int loose) {
-    int sum = weight;
-    for (int rest = loose; rest != 0; rest &= rest - 1) {
-      sum -= weights[Integer.numberOfTrailingZeros(rest)];
+    int sum = 0;
+    for (int i = 0; i < weights.length; i++) {
+      sum += (loose >> i & 1) == 0 ? weights[i] : 0;
     }
     return sum;
   }
@@ -97,6 +108,9 @@ public final class Value implements Comparable<Value> {
     out.varint(2L * words.length + (complete ? 1 : 0));
     for (int i = 0; i < words.length; i++) {
       out.string(words[i]).varint(weights[i]);
+    }
+    if (words.length > 1) {
+      out.varint(weight);
     }
   }
 
@@ -109,7 +123,7 @@ public final class Value implements Comparable<Value> {
       words[i] = in.string();
       weights[i] = in.count();
     }
-    return new Value(words, weights, header % 2 == 1);
+    return new Value(words, weights, count == 1 ? weights[0] : in.count(), header % 2 == 1);
   }
 
   /** The more telling value first. */

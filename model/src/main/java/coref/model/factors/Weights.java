@@ -29,7 +29,7 @@ public record Weights(
   /** The {@link #ambiguity} of a name that many entities have. */
   static final int FULLY_AMBIGUOUS = 16;
 
-  private static final double BIG = 3;
+  private static final double BIG = 2;
   private static final double SAFE = 3.5;
 
   /**

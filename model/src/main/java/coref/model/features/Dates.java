@@ -2,29 +2,13 @@ package coref.model.features;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reads dates, whole or in part. */
 final class Dates {
   private static final List<String> MONTHS =
       List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
-  private static final Pattern BIRTH =
-      Pattern.compile(
-          "\\b(?:[bB]orn(?: on| in)?|[dD]ate of birth|DOB):? ((?:\\w+[ ,./-]{1,2}){0,2}?\\d{4}(?:-\\d\\d){0,2})");
-
   private Dates() {}
-
-  /** The date of birth that a text states, as {@link #digits}; or null. */
-  static String ofBirth(String text) {
-    // Few texts have one, and looking for a word is much faster than the pattern.
-    if (!text.contains("orn ") && !text.contains("birth") && !text.contains("DOB")) {
-      return null;
-    }
-    Matcher birth = BIRTH.matcher(text);
-    return birth.find() ? digits(birth.group(1)) : null;
-  }
 
   /** As yyyy, yyyymm or yyyymmdd; null if there is no year. A mistyped month or day is kept. */
   static String digits(String text) {

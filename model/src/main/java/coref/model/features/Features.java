@@ -21,6 +21,10 @@ public record Features(
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("", "n/a", "none", "null", "unknown", "nan");
 
+  /** What registers enter when a date is not known. */
+  private static final Set<String> NO_DATES =
+      Set.of("1900", "190001", "19000101", "00010101", "99991231");
+
   public static Features of(Mention mention) {
     boolean person = mention.type() == Mention.Type.PERSON;
     Name name = Name.of(mention);
@@ -47,10 +51,22 @@ public record Features(
     }
     if (mention.context() != null) {
       fields.add(Field.ofContext(mention.context(), name));
-      birthDate = person && birthDate == null ? Dates.ofBirth(mention.context()) : birthDate;
+      birthDate = person && birthDate == null ? Statements.birthDate(mention.context()) : birthDate;
+      String stated = identifier == null ? Statements.identifier(mention.context()) : null;
+      identifier = stated == null ? identifier : identifier(stated);
     }
     fields.removeIf(field -> field.tokens().length == 0);
-    return new Features(name, birthDate, identifier, gender, fields);
+    return new Features(
+        name,
+        birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
+        identifier,
+        gender,
+        fields);
+  }
+
+  /** Whether it has a birth date or an identifier, which can tell two of one name apart. */
+  public boolean hasCode() {
+    return birthDate != null || identifier != null;
   }
 
   /** Without punctuation and leading zeros; null if nothing else is left. */

@@ -19,7 +19,7 @@ public record Name(List<String> words, String qualifier, String gender) {
   /** More words than this are ignored. */
   public static final int MOST_WORDS = 24;
 
-  private static final Pattern CAPITALS_FIRST = Pattern.compile("\\p{Lu}{3,} \\p{Lu}\\p{Ll}");
+  private static final Pattern CAPITALS_FIRST = Pattern.compile("[^a-z ]{3,} [^a-z ][a-z]");
   private static final List<String> USUAL_FORMS =
       List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
   private static final Map<String, String> TITLES = WordList.labelled("titles.txt");
@@ -92,6 +92,13 @@ public record Name(List<String> words, String qualifier, String gender) {
   }
 
   static Name ofCompany(String text) {
+    // In "Thales B.V., Hengelo" the town is no part of the name.
+    int comma = text.indexOf(',');
+    Name before = comma < 0 ? null : ofCompanyWords(text.substring(0, comma));
+    return before != null && before.qualifier != null ? before : ofCompanyWords(text);
+  }
+
+  private static Name ofCompanyWords(String text) {
     List<String> all = joinLetters(Words.of(text, MOST_WORDS));
     List<String> words = new ArrayList<>();
     String form = null;

@@ -1,12 +1,13 @@
 package coref.model.fitting;
 
 import coref.model.Hashes;
-import coref.model.Mention;
 import coref.model.Model;
 import coref.model.factors.FieldWeights;
 import coref.model.factors.Marks;
 import coref.model.factors.Noise;
 import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,15 +20,12 @@ public final class Fit {
   /** The world is larger than a small corpus: this many more entities could have been in it. */
   static final int UNSEEN_ENTITIES = 100;
 
-  private static final double MOST_ODDS = 5;
-  private static final double SPLIT = 0.5;
-
-  private final Mention.Type type;
+  private final boolean person;
   private final long corpusSize;
   private final List<Observation> observations;
 
-  public Fit(Mention.Type type, long corpusSize, List<Observation> observations) {
-    this.type = type;
+  public Fit(boolean person, long corpusSize, List<Observation> observations) {
+    this.person = person;
     this.corpusSize = corpusSize;
     this.observations = observations;
   }
@@ -36,58 +34,73 @@ public final class Fit {
     return observations;
   }
 
-  /** Weights to start from: a name with n mentions is taken for the square root of n people. */
+  /**
+   * Weights to start from. They take a company's name for one company, and a person's name with n
+   * mentions for up to the square root of n people.
+   */
   public Weights guess() {
     Map<Long, Integer> counts = new HashMap<>();
-    long[] names = new long[observations.size()];
-    for (int i = 0; i < names.length; i++) {
-      List<String> words = observations.get(i).features().name().words();
-      names[i] = Marks.wholeName(words, type == Mention.Type.PERSON);
-      counts.merge(names[i], 1, Integer::sum);
+    long[] labels = new long[observations.size()];
+    for (int i = 0; i < labels.length; i++) {
+      labels[i] = Marks.wholeName(observations.get(i).features().name().words(), person);
+      counts.merge(labels[i], 1, Integer::sum);
     }
-    Map<Long, Integer> seen = new HashMap<>();
-    long[] entities = new long[names.length];
-    for (int i = 0; i < names.length; i++) {
-      int people =
-          type == Mention.Type.PERSON ? (int) StrictMath.pow(counts.get(names[i]), SPLIT) : 1;
-      entities[i] = Hashes.of(names[i], seen.merge(names[i], 1, Integer::sum) % people);
+    for (int i = 0; person && i < labels.length; i++) {
+      int people = (int) Math.sqrt(counts.get(labels[i]));
+      labels[i] = Hashes.of(labels[i], Math.floorMod(hint(observations.get(i).features()), people));
     }
-    return estimate(group(entities), List.of());
+    List<List<Observation>> entities = group(labels);
+    // Guessed entities are mixtures, and would seem to have every value. One mention stands for
+    // each.
+    Census census =
+        new Census(entities.stream().map(entity -> entity.subList(0, 1)).toList(), person);
+    return estimate(census, entities, List.of());
   }
 
   /** The weights under which a partition of {@link #observations} is likely. */
   public Weights estimate(int[] partition) {
     List<List<Observation>> entities = group(Arrays.stream(partition).asLongStream().toArray());
-    return estimate(entities, entities);
+    return estimate(new Census(entities, person), entities, entities);
   }
 
   /**
-   * @param entities for counting how common values are
-   * @param examples for learning how the mentions of an entity differ
+   * @param entities for counting entities and namesakes
+   * @param examples for learning how the mentions of an entity differ; none for a guess
    */
-  private Weights estimate(List<List<Observation>> entities, List<List<Observation>> examples) {
-    boolean person = type == Mention.Type.PERSON;
+  private Weights estimate(
+      Census census, List<List<Observation>> entities, List<List<Observation>> examples) {
     Population population = Population.of(entities, corpusSize);
-    Census census =
-        new Census(
-            examples.isEmpty() ? entities.stream().map(e -> e.subList(0, 1)).toList() : entities,
-            person);
     long strangers = score(StrictMath.log(population.entities()));
-    double odds =
-        examples.isEmpty()
-            ? 1
-            : Math.max(0.05, Math.min(MOST_ODDS, (1 - population.alone()) / population.alone()));
-    long prior = strangers - score(StrictMath.log(odds));
-
+    long against = strangers - (examples.isEmpty() ? 0 : score(StrictMath.log(population.odds())));
     Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples);
-    Weights rarities = new Weights(person, strangers, prior, List.of(), census.rarities(), fields);
-    Namesakes.list(entities, population, rarities);
-    List<Noise> noise = new NoiseFit(observations, rarities).estimate(examples);
-    return new Weights(person, strangers, prior, noise, census.rarities(), fields);
+
+    // The rest is measured with the weights so far.
+    Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
+    Namesakes.list(entities, population, soFar);
+    List<Noise> noise = new NoiseFit(observations, soFar).estimate(examples);
+    return new Weights(person, strangers, against, noise, census.rarities(), fields);
+  }
+
+  /** From 1, if no mention has a birth date or an identifier, to 0, if a quarter have. */
+  static double lack(double coded) {
+    return Math.max(0, 1 - 4 * coded);
   }
 
   static long score(double nats) {
     return Math.round(nats * Model.NAT);
+  }
+
+  /** Equal for mentions that are likely of one person, given that their names are. */
+  private static long hint(Features features) {
+    String code = features.birthDate() != null ? features.birthDate() : features.identifier();
+    if (code != null) {
+      return Hashes.of(code);
+    }
+    long hash = 0;
+    for (Field field : features.fields()) {
+      hash = Hashes.of(hash, Arrays.hashCode(field.tokens()));
+    }
+    return hash;
   }
 
   private List<List<Observation>> group(long[] labels) {

@@ -1,8 +1,10 @@
 package coref.model.fitting;
 
+import coref.model.factors.FieldValues;
 import coref.model.factors.Marks;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Weights;
+import coref.model.features.Features;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +19,22 @@ final class Namesakes {
   /** With this many mentions, what was found weighs as much as what the words suggest. */
   private static final double DOUBT = 8;
 
-  private static final double SUREST = 4;
+  /** The share of the first guess at a name's people that stays unless codes refute it. */
+  private static final double FLOOR = 0.4;
 
   private static final class Tally {
-    double byWords;
+    final double byWords;
     double mentions;
 
-    /** Ordered pairs of mentions that are of one entity. */
-    double pairs;
+    /** Over the mentions: the log of how many in the corpus have this name and their entity. */
+    double logSizes;
+
+    /** The mentions that have a birth date or an identifier. */
+    double coded;
+
+    Tally(double byWords) {
+      this.byWords = byWords;
+    }
   }
 
   private Namesakes() {}
@@ -32,48 +42,70 @@ final class Namesakes {
   static void list(List<List<Observation>> entities, Population population, Weights weights) {
     Map<Long, Tally> tallies = new HashMap<>();
     for (List<Observation> entity : entities) {
-      Map<Long, Integer> own = new HashMap<>();
+      Map<Tally, Integer> own = new HashMap<>();
       for (Observation observation : entity) {
-        List<String> words = observation.features().name().words();
-        if (observation.uniform()) {
-          count(words, own, tallies, weights);
-          if (weights.person() && words.size() > 1 && words.get(0).length() > 1) {
-            count(
-                List.of(words.get(0).substring(0, 1), words.get(words.size() - 1)),
-                own,
-                tallies,
-                weights);
-          }
+        if (observation.uniform() && isTelling(observation.features(), weights)) {
+          count(observation.features(), own, tallies, weights);
         }
       }
+      own.forEach(
+          (tally, count) -> {
+            tally.mentions += count;
+            tally.logSizes +=
+                count == 1 ? 0 : count * StrictMath.log(1 + (count - 1) / population.drawn());
+          });
     }
     tallies.forEach(
         (name, tally) -> {
           if (tally.mentions >= LISTED) {
-            weights.rarities().put(name, rarity(tally, population));
+            weights.rarities().put(name, rarity(tally, population, weights));
           }
         });
   }
 
-  private static void count(
-      List<String> words, Map<Long, Integer> own, Map<Long, Tally> tallies, Weights weights) {
-    long name = Marks.wholeName(words, weights.person());
-    Tally tally = tallies.computeIfAbsent(name, n -> new Tally());
-    if (tally.mentions++ == 0) {
-      tally.byWords = TraitValues.byWords(words, weights);
-    }
-    tally.pairs += 2 * (own.merge(name, 1, Integer::sum) - 1);
+  /** A bare mention stands alone for lack of evidence, and is no sign of a namesake. */
+  private static boolean isTelling(Features features, Weights weights) {
+    return features.hasCode()
+        || FieldValues.weight(features.fields(), weights) > weights.unique() / 2;
   }
 
-  private static double rarity(Tally tally, Population population) {
+  /** Counts a mention for its name, and for the same with a first initial. */
+  private static void count(
+      Features features, Map<Tally, Integer> own, Map<Long, Tally> tallies, Weights weights) {
+    List<String> words = features.name().words();
+    List<List<String>> forms =
+        weights.person() && words.size() > 1 && words.get(0).length() > 1
+            ? List.of(words, List.of(words.get(0).substring(0, 1), words.get(words.size() - 1)))
+            : List.of(words);
+    for (List<String> form : forms) {
+      Tally tally =
+          tallies.computeIfAbsent(
+              Marks.wholeName(form, weights.person()),
+              name -> new Tally(TraitValues.byWords(form, weights)));
+      tally.coded += features.hasCode() ? 1 : 0;
+      own.merge(tally, 1, Integer::sum);
+    }
+  }
+
+  /**
+   * A name's entities are its mentions over their typical size. The geometric mean lets neither a
+   * giant hide its namesakes, nor its stray mentions pass for as many people.
+   */
+  private static double rarity(Tally tally, Population population, Weights weights) {
     double drawn = population.drawn();
-    // The size of a random mention's entity. A thin sample hides it, and the mean stands in.
+    // A thin sample hides the sizes, and the corpus's mean stands in.
     double size =
-        Math.max(1 + tally.pairs / tally.mentions / drawn, (1 - drawn) * population.meanSize());
-    double found = Math.max(0, tally.mentions / drawn / size - 1);
+        Math.max(
+            StrictMath.exp(tally.logSizes / tally.mentions), (1 - drawn) * population.meanSize());
+    // Without codes to tell people apart, a search that merged them all would prove itself right.
+    double unvouched = weights.person() ? Fit.lack(tally.coded / tally.mentions) : 0;
+    double found =
+        Math.max(
+            unvouched * FLOOR * (Math.sqrt(tally.mentions) - 1), tally.mentions / drawn / size - 1);
     double expected = population.entities() * StrictMath.exp(-tally.byWords);
     double namesakes = (tally.mentions * found + DOUBT * expected) / (tally.mentions + DOUBT);
-    double unique = StrictMath.log(population.entities());
-    return Math.min(unique - StrictMath.log(namesakes), Math.max(tally.byWords, unique + SUREST));
+    double unique = weights.unique();
+    return Math.min(
+        unique - StrictMath.log(namesakes), Math.max(tally.byWords, unique + TraitValues.SUREST));
   }
 }

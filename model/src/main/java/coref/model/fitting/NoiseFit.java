@@ -1,6 +1,5 @@
 package coref.model.fitting;
 
-import coref.model.Model;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Noise;
 import coref.model.factors.Relation;
@@ -17,11 +16,13 @@ import java.util.List;
 final class NoiseFit {
   private static final int RELATIONS = Relation.ALL.size();
   private static final double IMAGINED = 50;
-  private static final double KIN = 0.7;
+  private static final double KIN = 0.45;
   private static final double TEXTUAL = 0.8;
   private static final double AGAIN = 0.8;
   private static final double RIVALRY = 2;
   private static final double RENAME = 2;
+  private static final double FORFEIT = 1;
+  private static final double VAR = 1;
   private static final double MARRIAGE = 0.3;
   private static final double LAX = 0.4;
   private static final double RARE = 0.01;
@@ -46,24 +47,21 @@ final class NoiseFit {
     double open = 0;
     double coded = 0;
     for (Features features : some) {
-      all += weight(features.fields());
+      all += FieldValues.weight(features.fields(), weights);
       open +=
-          weight(
+          FieldValues.weight(
               features.fields().stream()
                   .filter(field -> field.shape() != Field.Shape.VALUE)
-                  .toList());
-      coded += features.birthDate() != null || features.identifier() != null ? 1 : 0;
+                  .toList(),
+              weights);
+      coded += features.hasCode() ? 1 : 0;
     }
     int count = some.size() + 1;
     bulk = TEXTUAL * open / count;
     // A large entity holds much of anyone's lists and text, even where there are no relatives.
     surcharge =
         Math.max(KIN * lookalikes.strictness() * Math.max(weights.unique(), all / count), bulk);
-    unproven = Math.max(0, 1 - 4 * coded / count);
-  }
-
-  private double weight(List<Field> fields) {
-    return (double) FieldValues.of(fields, 0, weights).weight() / Model.NAT;
+    unproven = Fit.lack(coded / count);
   }
 
   /** By trait. */
@@ -122,7 +120,9 @@ final class NoiseFit {
                 * (-StrictMath.log(rate)
                     + (relation.isRivalry()
                         ? surcharge
-                            * (relation == Relation.RENAMING && weights.person() ? MARRIAGE : 1)
+                            * (relation == Relation.RENAMING && weights.person()
+                                ? MARRIAGE
+                                : relation == Relation.VARIANT ? VAR : 1)
                         : 0));
         double repeat = cost * (LAX + (1 - LAX) * lookalikes.strictness());
         repeat =
@@ -143,6 +143,12 @@ final class NoiseFit {
                 : Fit.score((relation == Relation.RENAMING ? RENAME : RIVALRY) * repeat);
       }
     }
-    return new Noise(trait, weights.person(), first, again, rivalry);
+    return new Noise(
+        trait,
+        weights.person(),
+        Fit.score(1 - FORFEIT * lookalikes.strictness()),
+        first,
+        again,
+        rivalry);
   }
 }

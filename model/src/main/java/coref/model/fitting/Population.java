@@ -14,6 +14,17 @@ record Population(double entities, double meanSize, double alone, double drawn) 
   /** A few imagined mentions, half of them alone, steady the estimates for a tiny corpus. */
   private static final int IMAGINED = 10;
 
+  private static final double CAUTION = 2;
+
+  /**
+   * The odds that a mention has an entity to join. Odds above even are taken with caution: that it
+   * has one does not make its best candidate the right one.
+   */
+  double odds() {
+    double odds = (1 - alone) / alone;
+    return Math.max(0.1, Math.min(odds, 1 + odds * odds / (CAUTION * (odds + 10))));
+  }
+
   static Population of(List<List<Observation>> sample, long corpusSize) {
     double mentions = IMAGINED;
     double entities = IMAGINED * 0.75;

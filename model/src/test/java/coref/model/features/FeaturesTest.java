@@ -46,7 +46,21 @@ class FeaturesTest {
           a stubborn 1971 campaign                |
           """)
   void aDateOfBirthIsFoundInText(String text, String digits) {
-    assertThat(Dates.ofBirth(text)).isEqualTo(digits);
+    assertThat(Statements.birthDate(text)).isEqualTo(digits);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Zenith Ltd (company number SC012345) resolved | SC012345
+          Company No. 01234567, in liquidation          | 01234567
+          Telephone number 01132 496000                 |
+          a number of 120000 shares                     |
+          """)
+  void anIdentifierIsFoundInText(String text, String code) {
+    assertThat(Statements.identifier(text)).isEqualTo(code);
   }
 
   @ParameterizedTest
