@@ -77,7 +77,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     if (status.has("nodes")) {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
-      status.path("nodes").forEach(node -> printNode(node, distributor, out));
+      status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));
     }
   }
 
@@ -89,7 +89,8 @@ final class StatusCommand implements Callable<Integer> {
         : leader + ", idle";
   }
 
-  private static void printNode(JsonNode node, JsonNode distributor, PrintWriter out) {
+  private static void printNode(
+      JsonNode node, JsonNode distributor, JsonNode storage, PrintWriter out) {
     JsonNode id = node.path("id");
     List<String> roles = new ArrayList<>();
     if (distributor.path("leader").equals(id)) {
@@ -98,6 +99,11 @@ final class StatusCommand implements Callable<Integer> {
     if (distributor.path("executors").valueStream().anyMatch(id::equals)) {
       boolean slow = distributor.path("slow").valueStream().anyMatch(id::equals);
       roles.add(slow ? "worker (slow)" : "worker");
+    }
+    if (storage.path("bookies").valueStream().anyMatch(node.path("address")::equals)) {
+      roles.add("bookie");
+    } else if (node.path("live").asBoolean() && !node.path("draining").asBoolean()) {
+      roles.add("BOOKIE DOWN OR FULL");
     }
     if (node.path("voter").asBoolean()) {
       roles.add("voter");

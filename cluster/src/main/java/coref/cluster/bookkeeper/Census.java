@@ -3,6 +3,7 @@ package coref.cluster.bookkeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.node.Address;
+import coref.cluster.node.Port;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -134,6 +135,13 @@ public final class Census {
       }
     }
     return found;
+  }
+
+  public static Address nodeOf(BookieId bookie) {
+    String id = bookie.getId();
+    int colon = id.lastIndexOf(':');
+    int port = Integer.parseInt(id.substring(colon + 1));
+    return new Address(id.substring(0, colon), port - Port.BOOKIE.ordinal());
   }
 
   static Set<BookieId> bookiesOf(LedgerMetadata ledger) {

@@ -1,6 +1,7 @@
 package coref.cluster.storage;
 
 import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Secret;
@@ -90,6 +91,12 @@ public final class ClusterStorage implements Storage {
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
         voters.keySet().stream().map(Address::toString).sorted().toList(),
+        Ledgers.await(census.writable()).stream()
+            .filter(up::contains)
+            .map(Census::nodeOf)
+            .map(Address::toString)
+            .sorted()
+            .toList(),
         census.shortOfCopies(up),
         census.refilling(up).stream().map(Address::toString).sorted().toList());
   }

@@ -19,12 +19,16 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 final class VoterFolder {
   private static final int SNAPSHOTS_KEPT = 3;
 
-  /** A silent leader is given up after syncLimit ticks: three seconds. */
+  /**
+   * A silent leader is given up after 3 s (syncLimit). One that can send but not be reached may win
+   * the election again, and is given up after 2.5 s more (connectToLearnerMasterLimit).
+   */
   private static final String SETTINGS =
       """
       tickTime=500
       syncLimit=6
       initLimit=30
+      connectToLearnerMasterLimit=5
       maxSessionTimeout=60000
       maxClientCnxns=0
       reconfigEnabled=true
@@ -53,21 +57,26 @@ final class VoterFolder {
   QuorumPeerConfig configure(Ensemble known) throws IOException {
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
-    try {
-      QuorumPeerConfig saved = parse(file);
-      if (saved.getQuorumVerifier().getVersion() >= known.version()
-          && saved.getDataDir().toPath().equals(dir)) {
-        return saved;
-      }
-    } catch (IOException e) {
-      // There are none yet, or they were torn. The known voters will do.
+    long saved = savedVersion(file);
+    Path voters =
+        dir.resolve("zoo.cfg.dynamic." + Long.toHexString(Math.max(saved, known.version())));
+    if (saved <= known.version()) {
+      DurableFiles.replace(voters, String.join("\n", known.servers()).getBytes(UTF_8));
     }
-    Path voters = dir.resolve("zoo.cfg.dynamic." + Long.toHexString(known.version()));
-    DurableFiles.replace(voters, String.join("\n", known.servers()).getBytes(UTF_8));
-    Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
+    if (saved < known.version()) {
+      Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
+    }
     String settings = SETTINGS + "dataDir=" + dir + "\ndynamicConfigFile=" + voters + "\n";
     DurableFiles.replace(file, settings.getBytes(UTF_8));
     return parse(file);
+  }
+
+  private static long savedVersion(Path file) {
+    try {
+      return parse(file).getQuorumVerifier().getVersion();
+    } catch (IOException noneYetOrDamaged) {
+      return -1;
+    }
   }
 
   private static QuorumPeerConfig parse(Path file) throws IOException {
