@@ -36,7 +36,7 @@ public record Manifest(
     EpochReport report)
     implements Serializable {
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** All but the segments, which are too many for JSON. */

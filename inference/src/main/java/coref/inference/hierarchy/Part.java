@@ -2,6 +2,7 @@ package coref.inference.hierarchy;
 
 import coref.inference.rows.Ids;
 import coref.inference.rows.Members.Page;
+import coref.inference.stage.Sharding;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Model;
@@ -120,9 +121,12 @@ public final class Part {
     return fresh;
   }
 
+  /** Where the key index lists it. Strangers who come to share a short key are merely compared. */
   public long[] keys() {
     if (keys == null) {
-      keys = summary().keys();
+      long[] hashes = summary().keys();
+      keys = new long[hashes.length];
+      Arrays.setAll(keys, i -> Sharding.shortKey(hashes[i]));
     }
     return keys;
   }

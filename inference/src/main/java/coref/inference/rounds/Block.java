@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.rounds.Postings.Posting;
+import coref.inference.rows.Ids;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,6 +13,10 @@ import java.util.List;
 /**
  * A row of the key index: how many entities hold one key, and which, up to a cap. Of a fuller block
  * the largest are listed, since they are the likeliest to be meant.
+ *
+ * <p>Most rows are one small entity, in five bytes. A row is a list of varints: an even one is a
+ * {@linkplain Ids#flip flipped} id of rank 0, and an odd one is that plus one, followed by a rank.
+ * If that rank is 0, the number is no id, but counts the holders that are not listed.
  *
  * @param listed the largest first. It exceeds the cap only until it is stored
  */
@@ -34,11 +39,14 @@ record Block(long holders, List<Posting> listed) {
     if (row != null) {
       LongSet told = new LongOpenHashSet(news.size());
       news.forEach(posting -> told.add(posting.entity()));
-      ByteReader in = new ByteReader(row);
-      for (holders += in.varint(); in.hasMore(); ) {
-        Posting stored = Posting.stored(in.fixed64(), in.count());
-        if (!told.contains(stored.entity())) {
-          listed.add(stored);
+      for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+        long number = in.varint();
+        int rank = (number & 1) == 0 ? 0 : in.count();
+        long entity = Ids.flip(number & ~1L);
+        boolean unlisted = (number & 1) == 1 && rank == 0;
+        holders += unlisted ? number >> 1 : 1;
+        if (!unlisted && !told.contains(entity)) {
+          listed.add(Posting.stored(entity, rank));
         }
       }
     }
@@ -47,9 +55,18 @@ record Block(long holders, List<Posting> listed) {
   }
 
   byte[] toRow() {
-    ByteWriter out = new ByteWriter().varint(holders);
-    for (Posting posting : listed.subList(0, Math.min(CAP, listed.size()))) {
-      out.fixed64(posting.entity()).varint(posting.rank());
+    ByteWriter out = new ByteWriter();
+    List<Posting> stored = listed.subList(0, Math.min(CAP, listed.size()));
+    for (Posting posting : stored) {
+      long number = Ids.flip(posting.entity());
+      if (posting.rank() == 0) {
+        out.varint(number);
+      } else {
+        out.varint(number | 1).varint(posting.rank());
+      }
+    }
+    if (holders != stored.size()) {
+      out.varint((holders - stored.size()) << 1 | 1).varint(0);
     }
     return out.toBytes();
   }

@@ -172,12 +172,12 @@ final class Owner {
   /** An id at home here, that is not in use and was never retired. */
   private long mint(long host, Part first) {
     long name = first.isSealed() ? first.pages().get(0).id() : first.handle();
-    long id = Sharding.beside(host, context.seed(name));
-    while (shard.get(tables.entities(), id) != null
-        || shard.get(Tables.REDIRECTS, id) != null
-        || !minted.add(id)) {
-      id = Sharding.beside(id, id + 1);
-    }
-    return id;
+    return Ids.mint(
+        host,
+        context.seed(name),
+        id ->
+            shard.get(tables.entities(), id) == null
+                && shard.get(Tables.REDIRECTS, id) == null
+                && minted.add(id));
   }
 }

@@ -2,7 +2,6 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
-import coref.inference.stage.Sharding;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -87,11 +86,11 @@ record Postings(Context context, Mail mail) {
         flags |= insists.test(key) ? PROBES | INSISTS : order > 0 || transformed ? PROBES : 0;
       }
       if (flags != 0 || reranked) {
-        mail.send(Channels.POSTINGS, Sharding.key(key))
+        mail.send(Channels.POSTINGS, key)
             .fixed64(key)
             .fixed64(entity)
             .varint(flags | rank << FLAGS)
-            .fixed32((int) host);
+            .fixed32(Long.hashCode(host));
       }
       i += order <= 0 ? 1 : 0;
       j += order >= 0 ? 1 : 0;

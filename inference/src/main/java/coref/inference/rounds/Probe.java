@@ -3,7 +3,6 @@ package coref.inference.rounds;
 import coref.inference.rounds.Postings.Posting;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
@@ -33,13 +32,13 @@ record Probe(Context context) implements Stage {
     Postings.receive(mail)
         .drain(
             (key, news) -> {
-              byte[] stored = shard.get(keys, Sharding.key(key));
+              byte[] stored = shard.get(keys, key);
               Block block = Block.of(stored, news);
               byte[] row = block.toRow();
               if (block.holders() == 0) {
-                shard.delete(keys, Sharding.key(key));
+                shard.delete(keys, key);
               } else if (!Arrays.equals(row, stored)) {
-                shard.put(keys, Sharding.key(key), row);
+                shard.put(keys, key, row);
               }
               for (int i = 0; i < block.listed().size(); i++) {
                 pairs[0] +=

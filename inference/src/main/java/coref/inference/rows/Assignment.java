@@ -8,7 +8,7 @@ import coref.model.ByteWriter;
  */
 public record Assignment(long entity, long page) {
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter().fixed64(entity);
+    ByteWriter out = new ByteWriter().varint(Ids.flip(entity));
     return (page == Ids.NONE ? out : out.fixed64(page)).toBytes();
   }
 
@@ -18,6 +18,6 @@ public record Assignment(long entity, long page) {
       return null;
     }
     ByteReader in = new ByteReader(row);
-    return new Assignment(in.fixed64(), in.hasMore() ? in.fixed64() : Ids.NONE);
+    return new Assignment(Ids.flip(in.varint()), in.hasMore() ? in.fixed64() : Ids.NONE);
   }
 }

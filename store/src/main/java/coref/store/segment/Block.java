@@ -1,5 +1,7 @@
 package coref.store.segment;
 
+import static coref.inference.stage.Sharding.SHORT_KEY_ZEROS;
+
 import coref.model.ByteWriter;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -19,8 +21,9 @@ final class Block {
   }
 
   static void append(ByteWriter block, long keyGap, byte[] row) {
+    boolean isShort = Long.numberOfTrailingZeros(keyGap) >= SHORT_KEY_ZEROS;
     block
-        .varint(keyGap)
+        .varint(isShort ? keyGap >>> (SHORT_KEY_ZEROS - 1) | 1 : keyGap << 1)
         .varint(Layer.isTombstone(row) ? 0 : row.length + 1L)
         .raw(row, 0, row.length);
   }
@@ -42,7 +45,8 @@ final class Block {
       return false;
     }
     rowStart = rowEnd;
-    key += varint();
+    long gap = varint();
+    key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
     int size = (int) varint();
     tombstone = size == 0;
     rowEnd = rowStart + Math.max(0, size - 1);

@@ -22,7 +22,7 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private final Output out;
   private final boolean compressText;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
 import coref.store.Seeds;
 import java.io.ByteArrayOutputStream;
@@ -89,6 +90,8 @@ final class SegmentTest {
     List<LongSupplier> distributions =
         List.of(
             this::uniform,
+            () -> Sharding.shortKey(uniform()) + (random.nextInt(20) == 0 ? 1 : 0),
+            () -> random.nextBoolean() ? 0 : Long.MAX_VALUE,
             () -> random.nextInt(5000),
             () -> Long.MAX_VALUE - random.nextInt(5000),
             () -> uniform() >>> random.nextInt(63),

@@ -1,0 +1,32 @@
+package coref.inference.rounds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.rounds.Postings.Posting;
+import coref.inference.rows.Ids;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BlockTest {
+  private static final long SHORT_ID = Ids.mint(Long.MAX_VALUE, 1, id -> true);
+
+  @Test
+  void aKeyOfOneSmallEntityTakesFiveBytes() {
+    assertThat(new Block(1, List.of(Posting.stored(SHORT_ID, 0))).toRow())
+        .hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void aRowKeepsIdsOfAnyLengthTheirRanksAndTheUnlistedHolders() {
+    List<Posting> listed =
+        List.of(
+            Posting.stored(Long.MAX_VALUE, 7),
+            Posting.stored(SHORT_ID, 1),
+            Posting.stored(0, 0),
+            Posting.stored(1, 0));
+    for (Block block :
+        List.of(new Block(4, listed), new Block(1_000_000, listed), new Block(3, List.of()))) {
+      assertThat(Block.of(block.toRow(), List.of())).isEqualTo(block);
+    }
+  }
+}
