@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 final class Epochs implements AutoCloseable {
   private static final String HEADER = "Coref-Epoch";
   private static final int PATIENCE_SECONDS = 3;
+  private static final Manifest NONE = Manifest.empty(1, 0);
 
   /** Makes a reply from a snapshot. */
   interface Reading extends Function<Manifest, CompletableFuture<Reply>> {}
@@ -30,14 +32,20 @@ final class Epochs implements AutoCloseable {
   private final NewestSnapshot latest;
   private final Pool lookups = new Pool("older-epochs", 2);
 
-  Epochs(Storage storage) throws IOException {
+  Epochs(Storage storage) {
     this.pointer = storage.pointer();
     this.blobs = storage.blobs();
     this.latest = new NewestSnapshot(pointer);
   }
 
-  Manifest lastSeen() {
+  /** The newest snapshot known here, if any. It may be stale. */
+  Optional<Manifest> known() {
     return latest.lastSeen();
+  }
+
+  /** The same for counting and reporting, with an empty snapshot standing in for none. */
+  Manifest lastSeen() {
+    return known().orElse(NONE);
   }
 
   /** Fails soon if this node is cut off. */

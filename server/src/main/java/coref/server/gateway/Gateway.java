@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.Optional;
 import static coref.server.gateway.Role.ADMIN;
 import static coref.server.gateway.Role.READ;
 import static coref.server.gateway.Role.WRITE;
@@ -108,9 +109,9 @@ public final class Gateway implements AutoCloseable {
     return routes;
   }
 
-  /** The newest snapshot known here, which may be stale. */
-  public Manifest lastSeen() {
-    return epochs.lastSeen();
+  /** The newest snapshot known here, if any. It may be stale. */
+  public Optional<Manifest> lastSeen() {
+    return epochs.known();
   }
 
   /** How much this gateway has taken in that no snapshot holds, in ordinary mentions. */

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,13 +29,13 @@ final class NewestSnapshot implements AutoCloseable {
 
   private final EpochPointer pointer;
   private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
-  private final AtomicReference<Manifest> lastSeen;
+  private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
   private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
 
-  NewestSnapshot(EpochPointer pointer) throws IOException {
+  /** Does not wait for the pointer, so a node that starts while cut off can say so. */
+  NewestSnapshot(EpochPointer pointer) {
     this.pointer = pointer;
-    lastSeen = new AtomicReference<>(pointer.latest());
     reader.setDaemon(true);
     reader.start();
   }
@@ -72,18 +73,20 @@ final class NewestSnapshot implements AutoCloseable {
     return outcome;
   }
 
-  /** The newest snapshot known here, which may be stale. No answer may be read from it. */
-  Manifest lastSeen() {
-    return lastSeen.get();
+  /** The newest snapshot known here, if any. It may be stale: no answer may be read from it. */
+  Optional<Manifest> lastSeen() {
+    return Optional.ofNullable(lastSeen.get());
   }
 
   private Manifest saw(Manifest snapshot) {
-    lastSeen.accumulateAndGet(snapshot, (old, seen) -> seen.epoch() > old.epoch() ? seen : old);
+    lastSeen.accumulateAndGet(
+        snapshot, (old, seen) -> old == null || seen.epoch() > old.epoch() ? seen : old);
     return snapshot;
   }
 
   private void readOnAndOn() {
     try {
+      read(new CompletableFuture<>());
       while (!Thread.currentThread().isInterrupted()) {
         read(awaitRequests());
       }

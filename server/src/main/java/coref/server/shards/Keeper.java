@@ -1,5 +1,6 @@
 package coref.server.shards;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.Manifest;
@@ -20,7 +21,7 @@ public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
   private final ShardServer server;
-  private final Supplier<Manifest> newest;
+  private final Supplier<Optional<Manifest>> newest;
   private final Supplier<Collection<Integer>> shards;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("keeper"));
@@ -28,7 +29,7 @@ public final class Keeper implements AutoCloseable {
 
   /** The supplier of shards gives null for as long as they are not known. */
   public Keeper(
-      ShardServer server, Supplier<Manifest> newest, Supplier<Collection<Integer>> shards) {
+      ShardServer server, Supplier<Optional<Manifest>> newest, Supplier<Collection<Integer>> shards) {
     this.server = server;
     this.newest = newest;
     this.shards = shards;
@@ -37,8 +38,9 @@ public final class Keeper implements AutoCloseable {
 
   private void keep() {
     Collection<Integer> kept = shards.get();
-    if (kept != null) {
-      CompletableFuture<Void> loading = server.load(newest.get(), kept);
+    Optional<Manifest> snapshot = newest.get();
+    if (kept != null && snapshot.isPresent()) {
+      CompletableFuture<Void> loading = server.load(snapshot.get(), kept);
       var unused = loading.whenComplete((loaded, failure) -> ended(failure));
     }
   }

@@ -158,6 +158,35 @@ class QueriesTest {
   }
 
   @Test
+  void aGatewayThatStartsWhileCutOffSaysSoAndServesOnceItIsNot() throws Exception {
+    rig.resolve(Rig.mention("m", "Maria Okafor"));
+    rig.cutOff = true;
+    rig.restartGateway();
+    assertThat(rig.get("/healthz").status()).isEqualTo(200);
+    assertThat(rig.get("/metrics").status()).isEqualTo(200);
+    problem(rig.get("/readyz"), 503);
+    problem(rig.get("/v1/mentions/m"), 503);
+    problem(rig.post(Rig.mention("n", "Maria Okafor")), 503);
+    rig.cutOff = false;
+    assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRememberedReplyNeedsNoShardButNeverOutlivesItsEpochOrTheLease() throws Exception {
+    rig.resolve(Rig.mention("m", "Maria Okafor"));
+    String search = "/v1/search?name=Maria+Okafor";
+    JsonNode first = rig.get(search).json();
+    rig.shardsSilent = true;
+    assertThat(rig.get(search).json()).isEqualTo(first);
+    rig.cutOff = true;
+    problem(rig.get(search), 503);
+    rig.cutOff = false;
+    rig.shardsSilent = false;
+    long epoch = rig.resolve(Rig.mention("n", "Maria Okafor"));
+    assertThat(rig.get(search).json().get("epoch").asLong()).isEqualTo(epoch);
+  }
+
+  @Test
   void aStreamIsWholeOrBroken() throws Exception {
     String path = "/v1/snapshots/" + rig.resolve(Rig.mentions(0, 100)) + "/assignments";
     List<String> whole = rig.get(path).response().body().lines().toList();
