@@ -22,6 +22,15 @@ public final class Pool implements AutoCloseable {
   private final ThreadPoolExecutor threads;
 
   public Pool(String name, int size) {
+    this(name, size, Thread.NORM_PRIORITY);
+  }
+
+  /** A pool that gives way to queries, in a JVM that heeds priorities. */
+  public static Pool yielding(String name, int size) {
+    return new Pool(name, size, Thread.MIN_PRIORITY);
+  }
+
+  private Pool(String name, int size, int priority) {
     threads =
         new ThreadPoolExecutor(
             size,
@@ -29,7 +38,7 @@ public final class Pool implements AutoCloseable {
             1,
             MINUTES,
             new LinkedBlockingQueue<>(QUEUE),
-            new DefaultThreadFactory(name, true));
+            new DefaultThreadFactory(name, /* daemon= */ true, priority));
     threads.allowCoreThreadTimeOut(true);
   }
 

@@ -14,7 +14,10 @@ public final class DistributorChildren {
   private static final int MIN_HEAP_MB = 512;
 
   /** Queries go first. Much more, and a busy server would stretch its pauses past a heartbeat's. */
-  private static final int EXECUTOR_NICENESS = 6;
+  private static final int EXECUTOR_NICENESS = 10;
+
+  /** Every stage waits for the distributor, so it goes before the executor. */
+  private static final int DISTRIBUTOR_NICENESS = 7;
 
   private DistributorChildren() {}
 
@@ -50,6 +53,7 @@ public final class DistributorChildren {
             Math.max(MIN_HEAP_MB, node.memoryMb() * DISTRIBUTOR_PERCENT / 100),
             List.of(),
             environment,
-            members -> members.voters().contains(node.address())));
+            members -> members.voters().contains(node.address()),
+            DISTRIBUTOR_NICENESS));
   }
 }

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import java.util.Optional;
 import static coref.server.gateway.Role.ADMIN;
 import static coref.server.gateway.Role.READ;
 import static coref.server.gateway.Role.WRITE;
@@ -16,6 +15,7 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 
 /** The HTTP API of one node, or of {@code coref serve}. */
 public final class Gateway implements AutoCloseable {

@@ -29,7 +29,7 @@ final class Ingest implements AutoCloseable {
   private final Metrics metrics;
   private final IngestLog.Appender appender;
   private final Backlog backlog;
-  private final Pool parsers = new Pool("parser", Math.min(Pool.CORES, 8));
+  private final Pool parsers = Pool.yielding("parser", Math.min(Pool.CORES, 8));
 
   Ingest(Deployment deployment, Epochs epochs, Uploads uploads, Limits limits, Metrics metrics)
       throws IOException {

@@ -3,7 +3,6 @@ package coref.server.node;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.cluster.node.Child;
-import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.storage.ClusterStorage;
@@ -32,7 +31,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +44,7 @@ public final class NodeServer implements Deployment {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
   private static final int YOUNG_MB = 64;
+  private static final int YIELDING_NICENESS = 6;
   private static final Duration SUSPICION = Duration.ofSeconds(2);
 
   /** An epoch's mail and writes, some 4 KB a mention, stay on the nodes' disks until it ends. */
@@ -78,15 +77,21 @@ public final class NodeServer implements Deployment {
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
   public static List<Child> children(NodeConfig node) {
     var unused = List.of(listener(node), limits(node));
-    // A heap that starts small is collected in full, again and again, on its way up.
-    List<String> options =
-        new ArrayList<>(List.of("-Xms" + HEAP_MB + "m", "-Xmn" + YOUNG_MB + "m"));
-    if (node.cores() <= 2) {
-      // On a core or two, the optimizing compiler starves a server that starts under load.
-      options.add(Jvm.QUICK_COMPILER_ONLY);
-    }
     return List.of(
-        Child.everywhere("server", NodeServer.class, HEAP_MB, options.toArray(String[]::new)));
+        Child.everywhere(
+            "server",
+            NodeServer.class,
+            HEAP_MB,
+            // A heap that starts small is collected in full, again and again, on its way up.
+            "-Xms" + HEAP_MB + "m",
+            "-Xmn" + YOUNG_MB + "m",
+            // The compilers and the yielding pools give way to queries.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=" + YIELDING_NICENESS,
+            "-XX:JavaPriority1_To_OSPriority=" + YIELDING_NICENESS,
+            // Less inlining halves the compiler's work.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000"));
   }
 
   /** Where clients reach the node. */

@@ -1,10 +1,10 @@
 package coref.server.shards;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.Manifest;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,7 +29,9 @@ public final class Keeper implements AutoCloseable {
 
   /** The supplier of shards gives null for as long as they are not known. */
   public Keeper(
-      ShardServer server, Supplier<Optional<Manifest>> newest, Supplier<Collection<Integer>> shards) {
+      ShardServer server,
+      Supplier<Optional<Manifest>> newest,
+      Supplier<Collection<Integer>> shards) {
     this.server = server;
     this.newest = newest;
     this.shards = shards;

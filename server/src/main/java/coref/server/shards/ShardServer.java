@@ -31,10 +31,10 @@ public final class ShardServer implements AutoCloseable {
 
   private final SegmentFolder folder;
   private final Map<List<Segment>, Opened> views = new HashMap<>();
-  private final Pool loading = new Pool("load", 8);
+  private final Pool loading = Pool.yielding("load", 8);
   private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
   private final Reader forQueries;
-  private final Pool streams = new Pool("stream", Math.max(Pool.CORES / 2, 1));
+  private final Pool streams = Pool.yielding("stream", Math.max(Pool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
 
