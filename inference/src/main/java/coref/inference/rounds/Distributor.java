@@ -18,10 +18,6 @@ public final class Distributor {
   private final Model given;
   private final Refitting refitting;
 
-  public Distributor(Models models) {
-    this(models, Settings.STANDARD, null);
-  }
-
   /** With a model given, none is ever fitted. */
   public Distributor(Models models, Settings settings, Model given) {
     this.models = models;

@@ -26,6 +26,10 @@ public record Settings(
     RANDOM
   }
 
+  public Settings withSliceMentions(long sliceMentions) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions);
+  }
+
   public Settings withSeed(long seed) {
     return new Settings(seed, tactics, placement, rounds, sliceMentions);
   }

@@ -1,6 +1,8 @@
 package coref.server.local;
 
 import com.google.common.io.Closer;
+import static coref.inference.rounds.Settings.STANDARD;
+
 import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.server.gateway.Gateway;
@@ -69,18 +71,21 @@ public final class LocalService implements AutoCloseable {
 
     List<Integer> shards =
         IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
+    // Here all shards share one heap. It bounds an epoch's new mentions, and those of a refit too.
+    long fits = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards.size());
+    Limits limits = settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
     EpochLoop epochs =
         new EpochLoop(
             site,
             workers,
             candidate -> load(server, candidate, shards),
-            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1), Duration.ZERO));
+            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1), Duration.ZERO, STANDARD.withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))));
     parts.register(epochs::close);
 
     Gateway gateway =
         new Gateway(
             new LocalDeployment(storage, server, epochs),
-            fitToHeap(settings.limits, shards.size()));
+limits);
     parts.register(gateway::close);
     parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();
@@ -88,12 +93,6 @@ public final class LocalService implements AutoCloseable {
     URI listening = gateway.listen(loop, listener, tokens);
     new Thread(() -> publish(epochs), "epochs").start();
     return listening;
-  }
-
-  /** Here all shards share one heap. */
-  private static Limits fitToHeap(Limits limits, int shards) {
-    long fits = Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards;
-    return limits.withBacklogPerShard(Math.min(fits, limits.backlogPerShard()));
   }
 
   private static void load(ShardServer server, Manifest candidate, List<Integer> shards)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.inference.rounds.Distributor;
 import coref.inference.rounds.Models;
+import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Tally;
@@ -37,8 +38,8 @@ final class EpochBuilder {
   }
 
   /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
-  static Resolver inference(Models models) {
-    Distributor distributor = new Distributor(models);
+  static Resolver inference(Models models, Settings search) {
+    Distributor distributor = new Distributor(models, search, null);
     return (workers, previous, source, refit) -> {
       Distributor.Outcome outcome = distributor.advance(workers, previous, source, refit);
       Directory.update(workers, outcome.resolution());

@@ -37,10 +37,16 @@ public final class EpochLoop implements AutoCloseable {
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
    * @param burstWindow how long the log must grow slowly before it is cut; zero where epochs are
    *     cheap
+   * @param search how each epoch searches, and how much of a refit it takes on
    */
-  public record Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
+  public record Settings(Duration retention, Duration idlePoll, Duration burstWindow, coref.inference.rounds.Settings search) {
     public static final Settings DEFAULT =
         new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
+
+    /** With the standard search. */
+    public Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
+      this(retention, idlePoll, burstWindow, coref.inference.rounds.Settings.STANDARD);
+    }
   }
 
   /**
@@ -64,7 +70,7 @@ public final class EpochLoop implements AutoCloseable {
 
   public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
     this(
-        site.storage(), new EpochBuilder(site, workers, EpochBuilder::inference), loader, settings);
+        site.storage(), new EpochBuilder(site, workers, models -> EpochBuilder.inference(models, settings.search())), loader, settings);
   }
 
   EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.rounds.Distributor;
 import coref.inference.rounds.MemoryModels;
+import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.LocalWorkers;
@@ -41,7 +42,7 @@ class DirectoryTest {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     Random random = new Random(seed);
-    Distributor distributor = new Distributor(new MemoryModels());
+    Distributor distributor = new Distributor(new MemoryModels(), Settings.STANDARD, null);
     Resolution resolution = Resolution.EMPTY;
     try (LocalWorkers workers = new LocalWorkers(SHARDS, 2)) {
       for (int epoch = 1; epoch <= 8 || !resolution.settled(); epoch++) {
