@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SampleTest {
@@ -24,6 +25,16 @@ class SampleTest {
 
     corpus.addAll(register.households(9_000));
     assertThat(Register.sample(corpus).toBytes().length).isLessThan(whole.length * 12 / 10);
+  }
+
+  @Test
+  void longMentionsDoNotMakeItOutgrowTheDistributorsHeap() {
+    Sample sample = new Sample(1);
+    String text = "word ".repeat(500);
+    for (Mention mention : corpus) {
+      sample.offer(new Mention(mention.id(), null, mention.type(), mention.name(), Map.of(), text));
+    }
+    assertThat(sample.toBytes().length).isBetween(10 << 20, 64 << 20);
   }
 
   @Test

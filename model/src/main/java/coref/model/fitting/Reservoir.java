@@ -12,16 +12,47 @@ import java.util.TreeSet;
 /**
  * Of items that come in groups, the groups with the lowest hashes, as many as fit whole. Of a large
  * group it keeps the items of lowest rank. What is kept does not depend on the order of offers.
+ *
+ * <p>A long item counts as several, so that the bytes are bounded as well.
  */
 public final class Reservoir {
-  private record Item(long rank, byte[] bytes) {}
+  private static final int ORDINARY_BYTES = 512;
+
+  private record Item(long rank, byte[] bytes) {
+    int weight() {
+      return Math.max(1, bytes.length / ORDINARY_BYTES);
+    }
+  }
+
+  private final class Group {
+    final TreeSet<Item> items = new TreeSet<>(ORDER);
+    int weight;
+
+    /** The lowest item that did not fit, or null. */
+    Item limit;
+
+    void offer(Item item) {
+      if ((limit == null || ORDER.compare(item, limit) < 0) && items.add(item)) {
+        weight += item.weight();
+      }
+      while (weight > perGroup && items.size() > 1) {
+        limit = items.pollLast();
+        weight -= limit.weight();
+      }
+    }
+
+    /** A full group takes the same room whichever items it ends up with. */
+    int room() {
+      return limit == null ? weight : perGroup;
+    }
+  }
 
   private static final Comparator<Item> ORDER =
       Comparator.comparingLong(Item::rank).thenComparing(Item::bytes, Arrays::compare);
 
   private final int capacity;
   private final int perGroup;
-  private final TreeMap<Long, TreeSet<Item>> groups = new TreeMap<>();
+  private final TreeMap<Long, Group> groups = new TreeMap<>();
   private int size;
 
   /** The lowest group that did not fit. */
@@ -45,13 +76,11 @@ public final class Reservoir {
     if (!wants(group)) {
       return;
     }
-    TreeSet<Item> items = groups.computeIfAbsent(group, g -> new TreeSet<>(ORDER));
-    size += items.add(new Item(rank, bytes)) ? 1 : 0;
-    if (items.size() > perGroup) {
-      items.pollLast();
-      size--;
-    }
-    if (size > capacity) {
+    Group kept = groups.computeIfAbsent(group, g -> new Group());
+    size -= kept.room();
+    kept.offer(new Item(rank, bytes));
+    size += kept.room();
+    while (size > capacity) {
       lowerLimit(groups.lastKey());
     }
   }
@@ -59,21 +88,21 @@ public final class Reservoir {
   private void lowerLimit(long group) {
     limit = Math.min(limit, group);
     while (!groups.isEmpty() && groups.lastKey() >= limit) {
-      size -= groups.pollLastEntry().getValue().size();
+      size -= groups.pollLastEntry().getValue().room();
     }
   }
 
   public List<byte[]> items() {
     List<byte[]> all = new ArrayList<>(size);
-    groups.values().forEach(items -> items.forEach(item -> all.add(item.bytes)));
+    groups.values().forEach(group -> group.items.forEach(item -> all.add(item.bytes)));
     return all;
   }
 
   public void writeTo(ByteWriter out) {
-    out.fixed64(limit).varint(size);
+    out.fixed64(limit).varint(groups.values().stream().mapToLong(kept -> kept.items.size()).sum());
     groups.forEach(
-        (group, items) ->
-            items.forEach(item -> out.fixed64(group).signed(item.rank).bytes(item.bytes)));
+        (group, kept) ->
+            kept.items.forEach(item -> out.fixed64(group).signed(item.rank).bytes(item.bytes)));
   }
 
   /** Adds what another wrote. A group that it turned away would be incomplete here, so it goes. */
