@@ -77,6 +77,12 @@ public record Mention(
     return new Mention(id, doc, type, name, attrs, context, revision, readMap(in));
   }
 
+  /** The type in the binary form, without decoding the rest. */
+  public static Type typeOf(ByteReader in) {
+    in.bytes();
+    return (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
+  }
+
   private static void write(Map<String, String> map, ByteWriter out) {
     out.varint(map.size());
     map.forEach((key, value) -> out.string(key).string(value));

@@ -9,6 +9,7 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
+import coref.model.ByteReader;
 import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.MentionJson;
@@ -80,12 +81,14 @@ record Admit(int generation) implements Stage {
       shard.put(Tables.MENTIONS, handle, body);
       shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
       tally.add(Counts.ADDED, 1);
+      tally.add(Counts.COMPANIES, companies(body));
     } else if (!Arrays.equals(stored, body)) {
       Mention held = Lookup.mentionOf(stored);
       Mention sent = Lookup.mentionOf(body);
       boolean replaces = wins(body, stored);
       if (replaces) {
         shard.put(Tables.MENTIONS, handle, body);
+        tally.add(Counts.COMPANIES, companies(body) - companies(stored));
         if (shard.get(Tables.CHANGES, handle) == null) {
           shard.put(Tables.CHANGES, handle, new Change(lookup.assignment(handle), held).toRow());
           tally.add(Counts.REVISED, 1);
@@ -98,6 +101,10 @@ record Admit(int generation) implements Stage {
       }
     }
     return handle;
+  }
+
+  private static int companies(byte[] body) {
+    return Mention.typeOf(new ByteReader(body)) == Mention.Type.COMPANY ? 1 : 0;
   }
 
   private static boolean wins(byte[] one, byte[] other) {

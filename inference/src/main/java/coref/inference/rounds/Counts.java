@@ -33,6 +33,9 @@ public final class Counts {
   /** Mentions whose entity left its home for a round. */
   public static final String MOVED_MENTIONS = "moved_mentions";
 
+  /** The change in the number of mentions of companies. */
+  static final String COMPANIES = "companies";
+
   static final String RESTLESS = "restless";
   static final String PAGES_MOVED = "pages_moved";
 

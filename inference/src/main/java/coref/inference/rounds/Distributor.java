@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
@@ -41,10 +42,11 @@ public final class Distributor {
       return new Outcome(previous, totals, List.of());
     }
 
+    Size size = new Size(mentions, previous.companies() + totals.get(Counts.COMPANIES));
     State state =
         given == null
-            ? refitting.beforeSearch(workers, previous, mentions, refit)
-            : new State(refitting.save(given), previous.generation(), previous.score(), null);
+            ? refitting.beforeSearch(workers, previous, size, refit)
+            : new State(refitting.save(given, size), previous.generation(), previous.score(), null);
     Context context =
         new Context(epoch, 0, settings, models, state.model().address(), state.generation(), false);
     List<Tally> rounds = Rounds.search(workers, context, state.review());
@@ -52,7 +54,7 @@ public final class Distributor {
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());
     if (given == null) {
-      state = refitting.afterSearch(workers, previous, state, mentions, refit);
+      state = refitting.afterSearch(workers, previous, state, size, refit);
     }
 
     long restless = totals.get(Counts.RESTLESS);
@@ -67,7 +69,8 @@ public final class Distributor {
             state.generation(),
             restless,
             state.refit(),
-            restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled());
+            restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
+            size.companies());
     return new Outcome(resolution, totals, rounds);
   }
 }

@@ -40,6 +40,26 @@ final class Refitting {
   /** Lost with the distributor, whose successor fits again. */
   private CompletableFuture<Model> fitting;
 
+  /** The corpus that it sees. */
+  private Size surveyed;
+
+  /** A corpus's mentions, and how many of them are of companies. */
+  record Size(long mentions, long companies) {
+    /** A type with less than this share is no reason to rescore all the rest. */
+    private static final double NOTABLE = 0.01;
+
+    /** Each type has weights of its own, and one may begin to come long after the other. */
+    boolean hasGrown(int times, Fitted model) {
+      return mentions >= times * model.corpusSize()
+          || hasGrown(times, model.companies(), companies)
+          || hasGrown(times, model.corpusSize() - model.companies(), mentions - companies);
+    }
+
+    private boolean hasGrown(int times, long then, long now) {
+      return now >= times * then && now >= NOTABLE * mentions;
+    }
+  }
+
   /** The model in use, its tables, the score under it, and the refit under way or null. */
   record State(Fitted model, int generation, long score, Refit refit) {
     State with(Refit refit) {
@@ -61,60 +81,60 @@ final class Refitting {
     this.settings = settings;
   }
 
-  Fitted save(Model model) {
-    return new Fitted(model.version(), models.save(model), model.corpusSize());
+  Fitted save(Model model, Size size) {
+    return new Fitted(model.version(), models.save(model), model.corpusSize(), size.companies);
   }
 
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
-  State beforeSearch(Workers workers, Resolution previous, long mentions, boolean requested) {
+  State beforeSearch(Workers workers, Resolution previous, Size size, boolean requested) {
     State state =
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
     if (state.model == null) {
-      return new State(save(Fitting.fit(Fitting.survey(workers))), 0, 0, null);
+      return new State(save(Fitting.fit(Fitting.survey(workers)), size), 0, 0, null);
     }
-    boolean cheap = previous.mentions() <= Math.max(TINY, mentions / 2);
-    if (!cheap || !(requested || isOutgrown(state.model, previous, mentions))) {
+    boolean cheap = previous.mentions() <= Math.max(TINY, size.mentions / 2);
+    if (!cheap || !(requested || isOutgrown(state.model, previous, size))) {
       return state;
     }
     fitting = null;
     if (state.is(Phase.RESCORING)) {
       workers.run(new Discard(1 - state.generation));
     }
-    Fitted model = save(Fitting.fit(Fitting.survey(workers)));
+    Fitted model = save(Fitting.fit(Fitting.survey(workers)), size);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false);
   }
 
   /** Runs after the search: takes a refit one step on, and begins one if it is due. */
   State afterSearch(
-      Workers workers, Resolution previous, State state, long mentions, boolean requested) {
+      Workers workers, Resolution previous, State state, Size size, boolean requested) {
     if (state.is(Phase.REVIEWING)) {
       Slice next = state.review().next();
       state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
     }
     boolean justFitted = !state.model.equals(previous.model());
-    boolean urgent =
-        (requested && !justFitted) || mentions >= GROWTH_WHILE_BUSY * state.model.corpusSize();
-    if ((state.refit == null && isOutgrown(state.model, previous, mentions))
+    boolean urgent = (requested && !justFitted) || size.hasGrown(GROWTH_WHILE_BUSY, state.model);
+    if ((state.refit == null && isOutgrown(state.model, previous, size))
         || (urgent && !state.is(Phase.RESCORING))) {
       state = state.with(new Refit(Phase.FITTING, null, null, 0));
     }
     if (state.is(Phase.FITTING)) {
-      state = fit(workers, state, mentions, urgent, mentions == previous.mentions());
+      state = fit(workers, state, size, urgent, size.mentions == previous.mentions());
     }
     return state.is(Phase.RESCORING) ? rescore(workers, state, previous.epoch() + 1, true) : state;
   }
 
-  private static boolean isOutgrown(Fitted model, Resolution previous, long mentions) {
+  private static boolean isOutgrown(Fitted model, Resolution previous, Size size) {
     // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
-    boolean loaded = 4 * mentions >= 5 * previous.mentionsWhenSettled();
+    boolean loaded = 4 * size.mentions >= 5 * previous.mentionsWhenSettled();
     int growth = model.corpusSize() < YOUNG ? 2 : loaded ? GROWTH / 2 : GROWTH;
-    return mentions >= growth * model.corpusSize();
+    return size.hasGrown(growth, model);
   }
 
-  private State fit(Workers workers, State state, long mentions, boolean urgent, boolean paused) {
+  private State fit(Workers workers, State state, Size size, boolean urgent, boolean paused) {
     if (fitting == null && (urgent || paused)) {
       Sample sample = Fitting.survey(workers);
+      surveyed = size;
       fitting = CompletableFuture.supplyAsync(() -> Fitting.fit(sample));
     }
     if (fitting == null || !(paused || fitting.isDone())) {
@@ -123,8 +143,8 @@ final class Refitting {
     CompletableFuture<Model> fitted = fitting;
     fitting = null;
     long perSlice = settings.sliceMentions() * workers.sharding().shards();
-    Slice first = new Slice(0, Math.toIntExact((mentions + perSlice - 1) / perSlice));
-    return state.with(new Refit(Phase.RESCORING, save(fitted.join()), first, 0));
+    Slice first = new Slice(0, Math.toIntExact((size.mentions + perSlice - 1) / perSlice));
+    return state.with(new Refit(Phase.RESCORING, save(fitted.join(), surveyed), first, 0));
   }
 
   private State rescore(Workers workers, State state, long epoch, boolean dispatched) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param restless how many entities the search has still to look at
  * @param refit the refit under way, or null
  * @param mentionsWhenSettled how many mentions the last settled resolution had
+ * @param companies how many of the mentions are of companies
  */
 public record Resolution(
     long epoch,
@@ -24,13 +25,18 @@ public record Resolution(
     int generation,
     long restless,
     Refit refit,
-    long mentionsWhenSettled)
+    long mentionsWhenSettled,
+    long companies)
     implements Serializable {
 
-  public static final Resolution EMPTY = new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0);
+  public static final Resolution EMPTY = new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0);
 
-  /** A saved model: its version, where it is kept, and how many mentions it was fitted to. */
-  public record Fitted(String version, String address, long corpusSize) implements Serializable {}
+  /**
+   * A saved model: its version, where it is kept, how many mentions it was fitted to, and how many
+   * of those were of companies.
+   */
+  public record Fitted(String version, String address, long corpusSize, long companies)
+      implements Serializable {}
 
   /**
    * How far a refit has come.

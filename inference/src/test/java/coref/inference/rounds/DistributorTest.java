@@ -82,6 +82,21 @@ final class DistributorTest {
   }
 
   @Test
+  void companiesThatBeginToComeAfterThePersonsGetWeightsOfTheirOwn() {
+    List<Mention> companies =
+        people.mentions("c", 400, 100).stream()
+            .map(m -> new Mention(m.id(), null, Mention.Type.COMPANY, m.name(), m.attrs(), null))
+            .toList();
+    try (Resolver resolver = new Resolver(3, 2, Settings.STANDARD, null)) {
+      resolver.resolve(send(people.mentions("m", 2000, 500)));
+      assertThat(resolver.resolve(send(companies.subList(0, 5))).model().corpusSize())
+          .isEqualTo(2000);
+      assertThat(resolver.resolve(send(companies)).model().corpusSize()).isEqualTo(2400);
+      Audit.of(resolver, corpus);
+    }
+  }
+
+  @Test
   void theAnswerIsTheSameOnAnyNumberOfThreadsAndInAnyOrder() {
     List<Mention> mentions = new ArrayList<>(people.mentions("m", 4000, 900));
     send(mentions);

@@ -1,8 +1,8 @@
 package coref.server.local;
 
-import com.google.common.io.Closer;
 import static coref.inference.rounds.Settings.STANDARD;
 
+import com.google.common.io.Closer;
 import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.server.gateway.Gateway;
@@ -73,19 +73,21 @@ public final class LocalService implements AutoCloseable {
         IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
     // Here all shards share one heap. It bounds an epoch's new mentions, and those of a refit too.
     long fits = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards.size());
-    Limits limits = settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
+    Limits limits =
+        settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
     EpochLoop epochs =
         new EpochLoop(
             site,
             workers,
             candidate -> load(server, candidate, shards),
-            new EpochLoop.Settings(settings.retention, Duration.ofSeconds(1), Duration.ZERO, STANDARD.withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))));
+            new EpochLoop.Settings(
+                settings.retention,
+                Duration.ofSeconds(1),
+                Duration.ZERO,
+                STANDARD.withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))));
     parts.register(epochs::close);
 
-    Gateway gateway =
-        new Gateway(
-            new LocalDeployment(storage, server, epochs),
-limits);
+    Gateway gateway = new Gateway(new LocalDeployment(storage, server, epochs), limits);
     parts.register(gateway::close);
     parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();

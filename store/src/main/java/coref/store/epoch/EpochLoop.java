@@ -39,7 +39,11 @@ public final class EpochLoop implements AutoCloseable {
    *     cheap
    * @param search how each epoch searches, and how much of a refit it takes on
    */
-  public record Settings(Duration retention, Duration idlePoll, Duration burstWindow, coref.inference.rounds.Settings search) {
+  public record Settings(
+      Duration retention,
+      Duration idlePoll,
+      Duration burstWindow,
+      coref.inference.rounds.Settings search) {
     public static final Settings DEFAULT =
         new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
 
@@ -70,7 +74,11 @@ public final class EpochLoop implements AutoCloseable {
 
   public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
     this(
-        site.storage(), new EpochBuilder(site, workers, models -> EpochBuilder.inference(models, settings.search())), loader, settings);
+        site.storage(),
+        new EpochBuilder(
+            site, workers, models -> EpochBuilder.inference(models, settings.search())),
+        loader,
+        settings);
   }
 
   EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {
