@@ -56,7 +56,7 @@ query (it builds its automata on each shard), since the fan-out decides the matt
   catch-up, so we kept it plain. It is one word to change if disk becomes the limit.
 - **A search is not constant in the corpus.** It read 175 lexicon rows on average at 2 million
   mentions. It took 282 µs there and 542 µs on 5 million skewed ones
-  (`bench/directory/run 5000000 SKEWED`), nearly half of it in scoring names that could not match.
+  (`bench/directory/run 5000000 SKEWED`), over a third of it in scoring names that could not match.
   Scoring without copying lists had given 355 → 256 µs; a test on the set of a word's letters before
   scoring then gave 282 → 221 (the generator changed in between). A scan ends after 2,048 rows.
 
