@@ -22,10 +22,10 @@ public final class Circumstances {
   private static final double SPREAD = 0.6;
 
   /** Half of that cost is reached at this many mentions' worth of distinct values. */
-  private static final double ROOM = 7;
+  private static final double ROOM = 8;
 
   /** A rare value is seldom shared by chance, so only this share of it counts as spread. */
-  private static final double RARE = 0.2;
+  private static final double RARE = 0.25;
 
   private final Bag bag;
   private Sums sums = new Sums();

@@ -17,15 +17,16 @@ public final class FieldValues {
   /**
    * All tokens of a field are worth at most this many times its rarest: they are not independent.
    */
-  private static final double PARTS_OF_A_VALUE = 1.25;
+  private static final double PARTS_OF_A_VALUE = 1.4;
 
-  private static final double ITEMS_OR_WORDS = 3;
-  private static final double LONG = 0.5;
-  private static final double MASS = 0.7;
+  private static final double ITEMS_OR_WORDS = 4;
+  
+  
 
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC = 2;
 
+  /** But a word of a text keeps at least this share of its worth, however long the text is. */
   private static final double WORDS = 0.25;
 
   /** In nats: a value that more than some seven entities have is common. */
@@ -68,7 +69,7 @@ public final class FieldValues {
     }
     double most =
         field.shape() == Field.Shape.VALUE
-            ? PARTS_OF_A_VALUE + (tokens.length > 4 ? LONG : 0)
+            ? PARTS_OF_A_VALUE
             : ITEMS_OR_WORDS;
     worth =
         Math.max(Math.min(sum, most * rarest), field.shape() == Field.Shape.TEXT ? WORDS * sum : 0);
@@ -119,7 +120,7 @@ public final class FieldValues {
           adds = Math.min(adds, all[f].learned.given(all[g].learned));
         }
       }
-      together += adds == 0 ? 0 : adds * (1 + MASS * (all[f].worth / all[f].rarest - 1));
+      together += adds == 0 ? 0 : all[f].worth * adds / all[f].rarest;
       apart += all[f].worth;
     }
     return together / apart;

@@ -29,8 +29,12 @@ public record Weights(
   /** The {@link #ambiguity} of a name that many entities have. */
   static final int FULLY_AMBIGUOUS = 16;
 
+  /** In nats beyond {@link #unique}: a name as rare as this seldom has a namesake. */
+  private static final double SAFE = 1.5;
+
+  /** The bonus of the {@link #prior}, as a multiple of the log odds of having an entity to join. */
   private static final double BIG = 2;
-  private static final double SAFE = 3.5;
+  
 
   /**
    * The prior's term for an entity of so many mentions: the odds against each but the first.

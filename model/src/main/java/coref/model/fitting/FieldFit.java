@@ -21,7 +21,7 @@ final class FieldFit {
 
   private static final double STEADY = 0.5;
   private static final double MOST_MISS = 4;
-  private static final double MISS = 0.8;
+  private static final double MISS = 0.7;
 
   /** A field that is less steady than this counts for less. */
   private static final double TRUSTED = 0.4;
