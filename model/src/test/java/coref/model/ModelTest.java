@@ -104,6 +104,40 @@ class ModelTest {
   }
 
   @Test
+  void aStandInIdentifierDrawsNobodyTogether() {
+    Register register = new Register(4);
+    List<Mention> corpus = new ArrayList<>(CORPUS);
+    for (int i = 0; i < 50; i++) {
+      corpus.add(company(register.word() + " Ltd", "identifier", "99999999"));
+    }
+    Model model = Register.fit(corpus);
+    Summary one =
+        Register.sum(
+            model, Collections.nCopies(300, company("Zenith Ltd", "identifier", "99999999")));
+    Summary other =
+        Register.sum(
+            model, Collections.nCopies(300, company("Nadir Ltd", "identifier", "99999999")));
+    assertThat(one.gain(other)).isNegative();
+  }
+
+  @Test
+  void relativesAreStillToldApartAmongBillions() {
+    // The sample of a vast corpus: the same mentions, and the count of those that were not kept.
+    Sample sample = Register.sample(CORPUS);
+    sample.merge(
+        new ByteWriter()
+            .varint(2_000_000_000L)
+            .varint(1_000_000_000L)
+            .raw(new Sample(1).toBytes(), 2, 18)
+            .toBytes());
+    Model model = Model.fit(sample, Register::partition);
+    String[] all = home("email", "jo@okafor.example", "birth_date", "1950-03-02");
+    assertThat(gain(model, person("John Okafor", all), person("John Okafor", all))).isPositive();
+    assertThat(gain(model, person("John Okafor", all), person("Mary Okafor", all))).isNegative();
+    assertThat(gain(model, person("John Okafor"), person("John Okafor"))).isNegative();
+  }
+
+  @Test
   void aPostcodeAddsLittleToItsAddress() {
     Mention address = person("John Okafor", "address", "12 Quarry Road");
     Mention postcode = person("John Okafor", "postcode", "LS1 4AB");

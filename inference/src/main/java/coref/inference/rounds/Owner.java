@@ -13,7 +13,6 @@ import coref.inference.sampler.OwnedEntities;
 import coref.inference.sampler.Sampler;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
 import coref.inference.stage.Tally;
 import coref.model.Model;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -20,8 +20,6 @@ public final class FieldValues {
   private static final double PARTS_OF_A_VALUE = 1.4;
 
   private static final double ITEMS_OR_WORDS = 4;
-  
-  
 
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC = 2;
@@ -67,10 +65,7 @@ public final class FieldValues {
       sum += nats;
       rarest = Math.max(rarest, nats);
     }
-    double most =
-        field.shape() == Field.Shape.VALUE
-            ? PARTS_OF_A_VALUE
-            : ITEMS_OR_WORDS;
+    double most = field.shape() == Field.Shape.VALUE ? PARTS_OF_A_VALUE : ITEMS_OR_WORDS;
     worth =
         Math.max(Math.min(sum, most * rarest), field.shape() == Field.Shape.TEXT ? WORDS * sum : 0);
   }

@@ -3,55 +3,49 @@ package coref.model.factors;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import coref.model.features.Name;
-import java.util.Arrays;
 import java.util.List;
 
-/** Weighs a mention's name, birth date and identifier. */
+/** Weighs a mention's name, birth date and identifier. All reckoning here is in nats. */
 public final class TraitValues {
-  /** However rare, a value leaves this much doubt: about one name in fifty has a namesake. */
+  /** However rare, a name leaves this much doubt: about one in fifty has a namesake. */
   public static final double SUREST = 4;
 
+  /** The share of their rarity that a long name's further words add to that. */
+  private static final double FURTHER_WORDS = 0.15;
+
+  /** The rarity of an initial that is not listed. */
   private static final double INITIAL = 3;
-  private static final double JUNIOR = 5;
-  private static final double LONGNAME = 0.15;
+
+  /** Keeps a word that every entity has from dividing by zero. */
+  private static final double LEAST = 0.01;
 
   private TraitValues() {}
 
   /** The mention's value for a trait, or null. */
   public static Value of(Trait trait, Features features, Weights weights) {
-    String code =
-        switch (trait) {
-          case NAME -> "";
-          case BIRTH_DATE -> features.birthDate();
-          case IDENTIFIER -> features.identifier();
-          case GENDER -> features.gender();
-          case QUALIFIER -> features.name().qualifier();
-        };
-    if (code == null) {
-      return null;
-    }
+    Name name = features.name();
     return switch (trait) {
-      case NAME -> name(features.name(), weights);
-      case BIRTH_DATE -> new Value(code, Value.units(date(code, weights)));
-      case IDENTIFIER -> new Value(code, Value.units(identifier(code, weights)));
+      case NAME ->
+          weights.person() ? personName(name.words(), weights) : companyName(name, weights);
+      case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
+      case IDENTIFIER ->
+          features.identifier() == null ? null : identifier(features.identifier(), weights);
       // Their agreement follows from the name's, so only a conflict counts.
-      case GENDER, QUALIFIER -> new Value(code, 0);
+      case GENDER -> features.gender() == null ? null : new Value(features.gender(), 0);
+      case QUALIFIER -> name.qualifier() == null ? null : new Value(name.qualifier(), 0);
     };
   }
 
   /** The rarity of a {@linkplain Marks#wholeName whole name}, as far as its words tell. */
   public static double byWords(List<String> words, Weights weights) {
-    if (weights.person()) {
-      return word(words.get(0), weights)
-          + (words.size() > 1 ? word(words.get(words.size() - 1), weights) : 0);
+    double sum = 0;
+    for (int i = 0; i < words.size(); i++) {
+      boolean middleName = weights.person() && i > 0 && i < words.size() - 1;
+      sum += middleName ? 0 : word(words.get(i), weights);
     }
     // Founders avoid names that are taken.
-    double sum = SUREST;
-    for (String word : words) {
-      sum += word(word, weights);
-    }
-    return Math.min(
-        sum, weights.unique() + SUREST + LONGNAME * Math.max(0, sum - weights.unique() - SUREST));
+    double beyond = Math.max(0, sum - weights.unique());
+    return weights.person() ? sum : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
   }
 
   static double word(String word, Weights weights) {
@@ -60,53 +54,66 @@ public final class TraitValues {
         : rarity(Marks.WORD, word, weights);
   }
 
-  private static Value name(Name name, Weights weights) {
-    List<String> words = name.words();
-    int last = words.size() - 1;
-    double[] nats = new double[words.size()];
-    for (int i = 0; i <= last; i++) {
-      nats[i] = word(words.get(i), weights);
-    }
-    // Words are not independent. Where the whole name's rarity is known, they share that.
-    if (weights.person() && last > 0) {
+  /**
+   * Words are not independent, so where the first and last are listed together, they share that.
+   */
+  private static Value personName(List<String> words, Weights weights) {
+    double[] nats = rarities(words, weights);
+    int last = nats.length - 1;
+    if (last > 0) {
       double ends = nats[0] + nats[last];
-      double whole = weights.rarities().get(Marks.wholeName(words, true), ends);
-      nats[0] = whole * (nats[0] + 0.01) / (ends + 0.02);
-      nats[last] = whole - nats[0];
-    } else if (!weights.person()) {
-      double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
-      double squares = 0;
-      for (int i = 0; i <= last; i++) {
-        nats[i] = (nats[i] + 0.01) * (nats[i] + 0.01);
-        squares += nats[i];
-      }
-      for (int i = 0; i <= last; i++) {
-        nats[i] *= whole / squares;
-      }
+      double scale = weights.rarities().get(Marks.wholeName(words, true), ends) / ends;
+      nats[0] *= scale;
+      nats[last] *= scale;
     }
+    return name(words, nats, weights.unique() + SUREST + 1, false);
+  }
+
+  /** The words share the whole's rarity, most of it going to the rarest. */
+  private static Value companyName(Name name, Weights weights) {
+    List<String> words = name.words();
+    double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
+    double[] nats = rarities(words, weights);
+    double squares = 0;
+    for (double rarity : nats) {
+      squares += rarity * rarity;
+    }
+    for (int i = 0; i < nats.length; i++) {
+      nats[i] *= nats[i] * whole / squares;
+    }
+    return name(words, nats, whole, name.qualifier() != null);
+  }
+
+  private static double[] rarities(List<String> words, Weights weights) {
+    double[] nats = new double[words.size()];
+    for (int i = 0; i < nats.length; i++) {
+      nats[i] = Math.max(LEAST, word(words.get(i), weights));
+    }
+    return nats;
+  }
+
+  private static Value name(List<String> words, double[] nats, double most, boolean complete) {
     int[] units = new int[nats.length];
-    for (int i = 0; i <= last; i++) {
-      units[i] = Value.units(nats[i]);
+    int sum = 0;
+    for (int i = 0; i < nats.length; i++) {
+      units[i] = Value.units(Math.min(most, nats[i]));
+      sum += units[i];
     }
     return new Value(
-        words.toArray(new String[0]),
-        units,
-        last == 0 || !weights.person()
-            ? Arrays.stream(units).sum()
-            : Math.min(Arrays.stream(units).sum(), Value.units(weights.unique() + JUNIOR)),
-        !weights.person() && name.qualifier() != null);
+        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete);
   }
 
-  private static double date(String digits, Weights weights) {
+  private static Value date(String digits, Weights weights) {
     // A lifetime has only so many years, months and days, however few the fit saw.
     double evenly = digits.length() == 4 ? 5 : digits.length() == 6 ? 7.5 : 11;
-    return Math.min(evenly, rarity(Marks.dateKey(digits), digits, weights));
+    return new Value(
+        digits, Value.units(Math.min(evenly, rarity(Marks.dateKey(digits), digits, weights))));
   }
 
-  private static double identifier(String code, Weights weights) {
-    return weights
-        .rarities()
-        .get(Field.token(Marks.IDENTIFIER, code), weights.unique() + 2 * SUREST);
+  private static Value identifier(String code, Weights weights) {
+    double unlisted = weights.unique() + 2 * SUREST;
+    return new Value(
+        code, Value.units(weights.rarities().get(Field.token(Marks.IDENTIFIER, code), unlisted)));
   }
 
   private static double rarity(String key, String text, Weights weights) {

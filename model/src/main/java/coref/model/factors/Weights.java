@@ -3,7 +3,6 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Model;
-import coref.model.features.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +33,6 @@ public record Weights(
 
   /** The bonus of the {@link #prior}, as a multiple of the log odds of having an entity to join. */
   private static final double BIG = 2;
-  
 
   /**
    * The prior's term for an entity of so many mentions: the odds against each but the first.
@@ -57,10 +55,6 @@ public record Weights(
   /** In nats: the rarity of a value that one entity alone has. */
   public double unique() {
     return (double) strangers / Model.NAT;
-  }
-
-  public double rarity(Field field, long token) {
-    return rarities.get(token, field(field.key()).unlisted());
   }
 
   /** A key that the fit never saw is evidence, but never enough by itself. */

@@ -19,8 +19,8 @@ final class Census {
   /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
   private static final int LISTED = 3;
 
-  private static final int MOST_KEYS = 60;
-  private static final int MOST_LISTED_PER_KEY = 20_000;
+  private static final int MOST_KEYS = 50;
+  private static final int MOST_LISTED_PER_KEY = 10_000;
 
   /** The values of one key. */
   private static final class Column {

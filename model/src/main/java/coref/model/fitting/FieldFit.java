@@ -13,15 +13,15 @@ import java.util.Map;
 
 /** Learns how steady each field is within an entity, and which fields come together. */
 final class FieldFit {
-  /** An entity counts for at most this many mentions, or one giant would decide everything. */
-  static final double MOST_VOTES = 10;
-
   /** Imagined trials, at the rate that is assumed without data. */
   private static final double IMAGINED = 10;
 
   private static final double STEADY = 0.5;
-  private static final double MOST_MISS = 4;
+
+  /** A miss costs only this share of what its rate says, as rates come from what was merged. */
   private static final double MISS = 0.7;
+
+  private static final double LEAST_MISSES = 0.02;
 
   /** A field that is less steady than this counts for less. */
   private static final double TRUSTED = 0.4;
@@ -66,7 +66,7 @@ final class FieldFit {
         number,
         census.unlisted().get(key),
         -StrictMath.log(steady),
-        MISS * Math.min(MOST_MISS, -StrictMath.log(1 - steady)),
+        -MISS * StrictMath.log(Math.max(LEAST_MISSES, 1 - steady)),
         Math.min(1, steady / TRUSTED),
         given);
   }
@@ -96,7 +96,7 @@ final class FieldFit {
             all += rarity(field, token);
             found += holders.get(token) > 1 ? rarity(field, token) : 0;
           }
-          double vote = Math.min(1, MOST_VOTES / present[number]);
+          double vote = Fit.vote(present[number]);
           trials[number] += vote;
           hits[number] += vote * found / all;
         }
@@ -135,9 +135,13 @@ final class FieldFit {
   }
 
   private long rarest(Field field) {
-    long rarest = field.tokens()[0];
+    double unlisted = census.unlisted().getOrDefault(field.key(), 0.0);
+    long rarest = 0;
+    double highest = -1;
     for (long token : field.tokens()) {
-      rarest = rarity(field, token) > rarity(field, rarest) ? token : rarest;
+      double rarity = census.rarities().get(token, unlisted);
+      rarest = rarity > highest ? token : rarest;
+      highest = Math.max(highest, rarity);
     }
     return rarest;
   }

@@ -77,13 +77,18 @@ public final class Fit {
     // The rest is measured with the weights so far.
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
     Namesakes.list(entities, population, soFar);
-    List<Noise> noise = new NoiseFit(observations, soFar).estimate(examples);
+    List<Noise> noise = NoiseFit.estimate(observations, examples, soFar);
     return new Weights(person, strangers, against, noise, census.rarities(), fields);
   }
 
   /** From 1, if no mention has a birth date or an identifier, to 0, if a quarter have. */
   static double lack(double coded) {
     return Math.max(0, 1 - 4 * coded);
+  }
+
+  /** What each of an entity's mentions counts for in a rate, so that no giant decides alone. */
+  static double vote(long mentions) {
+    return Math.min(1, 10.0 / mentions);
   }
 
   static long score(double nats) {

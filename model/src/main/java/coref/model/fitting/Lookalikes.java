@@ -30,8 +30,9 @@ record Lookalikes(double strictness, double identifying) {
   private static final double UNSTEADY = 0.4;
 
   private static final double IMAGINED = 20;
+
+  /** A value is rare if it is not listed, or has this share of the rarity of a unique one. */
   private static final double RARE = 0.75;
-  private static final double PLAIN = 0.6;
 
   /** How often something held, among pairs. */
   private static final class Rate {
@@ -49,7 +50,6 @@ record Lookalikes(double strictness, double identifying) {
   }
 
   static Lookalikes of(List<Observation> sample, Weights weights) {
-
     Rate relatives = new Rate();
     Rate identifiers = new Rate();
     forEachPair(
@@ -76,7 +76,7 @@ record Lookalikes(double strictness, double identifying) {
     double formal =
         sample.stream().filter(one -> one.features().name().qualifier() != null).count()
             / (sample.size() + 1.0);
-    double assumed = RELATIVES * (PLAIN + (weights.person() ? 0 : 2 * formal));
+    double assumed = RELATIVES * (0.6 + (weights.person() ? 0 : 2 * formal));
     double unsteady = identifiers.value(0) / UNSTEADY;
     double share = relatives.value(assumed) / RELATIVES;
     return new Lookalikes(1 - fading(share), fading(unsteady * unsteady));
@@ -103,7 +103,7 @@ record Lookalikes(double strictness, double identifying) {
       Features other = null;
       for (Field field : one.fields()) {
         for (long token : field.tokens()) {
-          if (weights.rarity(field, token) > RARE * weights.unique()) {
+          if (weights.rarities().get(token, Double.MAX_VALUE) > RARE * weights.unique()) {
             Features last = lastHolder.put(Hashes.of(clan, token), one);
             other = last != null ? last : other;
           }

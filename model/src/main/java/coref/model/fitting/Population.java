@@ -14,7 +14,8 @@ record Population(double entities, double meanSize, double alone, double drawn) 
   /** A few imagined mentions, half of them alone, steady the estimates for a tiny corpus. */
   private static final int IMAGINED = 10;
 
-  private static final double CAUTION = 2;
+  /** However many mentions seem to stand alone, the next round must be able to find otherwise. */
+  private static final double LEAST_ODDS = 0.1;
 
   /**
    * The odds that a mention has an entity to join. Odds above even are taken with caution: that it
@@ -22,7 +23,7 @@ record Population(double entities, double meanSize, double alone, double drawn) 
    */
   double odds() {
     double odds = (1 - alone) / alone;
-    return Math.max(0.1, Math.min(odds, 1 + odds * odds / (CAUTION * (odds + 10))));
+    return Math.max(LEAST_ODDS, Math.min(odds, 1 + odds * odds / (2 * odds + 20)));
   }
 
   static Population of(List<List<Observation>> sample, long corpusSize) {

@@ -1,0 +1,118 @@
+package coref.model.fitting;
+
+import coref.model.factors.FieldValues;
+import coref.model.factors.Noise;
+import coref.model.factors.Relation;
+import coref.model.factors.Trait;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.Field;
+import java.util.List;
+
+/**
+ * Turns the rates at which a trait's values differ into costs. A value costs minus the log of its
+ * rate. One that could be a relative's costs more, since relatives share what strangers do not, and
+ * the other factors take all that for proof.
+ */
+final class Costs {
+  /** The share of a mention's circumstances that a relative has too. */
+  private static final double RELATIVES_SHARE = 0.45;
+
+  /** The share of a mention's lists and text that a large entity has by chance. */
+  private static final double CHANCE_SHARE = 0.8;
+
+  /** Where there are no relatives, errors are often copied: a repeat costs only this share. */
+  private static final double COPIED = 0.4;
+
+  /** What each repeat of a conflict costs, and each step in the root of a rival's count. */
+  private static final double AGAIN = 0.8;
+
+  private static final double RIVALRY = 2;
+
+  /** For what tells little: a legal form, or a family name where the given name agrees. */
+  private static final double MINOR = 0.3;
+
+  private static final double PROOF = 4;
+  private static final int MENTIONS_TO_WEIGH = 2000;
+
+  private final Weights weights;
+  private final Lookalikes lookalikes;
+
+  /** In nats: what a mention can earn from a relative, and from any large entity. */
+  private final double fromRelatives;
+
+  private final double byChance;
+
+  /** How far the corpus lacks the dates and identifiers that can prove a renaming. */
+  private final double unproven;
+
+  Costs(List<Observation> sample, Weights weights) {
+    this.weights = weights;
+    lookalikes = Lookalikes.of(sample, weights);
+    List<Features> some =
+        sample.stream().limit(MENTIONS_TO_WEIGH).map(Observation::features).toList();
+    double all = 0;
+    double listsAndText = 0;
+    double coded = 0;
+    for (Features features : some) {
+      List<Field> fields = features.fields();
+      all += FieldValues.weight(fields, weights);
+      listsAndText +=
+          FieldValues.weight(
+              fields.stream().filter(field -> field.shape() != Field.Shape.VALUE).toList(),
+              weights);
+      coded += features.hasCode() ? 1 : 0;
+    }
+    int count = some.size() + 1;
+    fromRelatives =
+        RELATIVES_SHARE * lookalikes.strictness() * Math.max(weights.unique(), all / count);
+    byChance = CHANCE_SHARE * listsAndText / count;
+    unproven = Fit.lack(coded / count);
+  }
+
+  /** The rates are by relation. */
+  Noise of(Trait trait, double[] rates) {
+    long[] first = new long[rates.length];
+    long[] again = new long[rates.length];
+    long[] rivalry = new long[rates.length];
+    double importance = importance(trait);
+    for (Relation relation : Relation.ALL.stream().filter(Relation::isNoise).toList()) {
+      int r = relation.ordinal();
+      double cost = importance * (-StrictMath.log(rates[r]) + surcharge(relation));
+      double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
+      double conflict = AGAIN * Math.max(repeat, importance * byChance);
+      first[r] = Fit.score(cost);
+      again[r] =
+          Fit.score(
+              relation == Relation.CONFLICT
+                  ? conflict
+                  : relation == Relation.RENAMING ? unproven * conflict : 0);
+      rivalry[r] =
+          relation == Relation.SPELLING || relation == Relation.CONFLICT
+              ? 0
+              : Fit.score(RIVALRY * repeat);
+    }
+    long proof = trait == Trait.IDENTIFIER ? Fit.score(PROOF * importance) : 0;
+    return new Noise(
+        trait,
+        weights.person(),
+        first,
+        again,
+        rivalry,
+        Fit.score(1 - lookalikes.strictness()),
+        proof,
+        weights.strangers());
+  }
+
+  private double importance(Trait trait) {
+    if (trait == Trait.IDENTIFIER) {
+      return lookalikes.identifying();
+    }
+    return trait == Trait.QUALIFIER && !weights.person() ? MINOR : 1;
+  }
+
+  private double surcharge(Relation relation) {
+    double share = relation == Relation.RENAMING && weights.person() ? MINOR : 1;
+    return relation.isRivalry() ? share * Math.max(fromRelatives, byChance) : 0;
+  }
+}
