@@ -93,7 +93,8 @@ class Cluster:
         live = {entry["address"] for entry in status.get("nodes", []) if entry["live"]}
         addresses = {node.address for node in nodes}
         voting = live == addresses and len(addresses & set(storage.get("voters", []))) == min(5, len(nodes))
-        return voting and storage["short_of_copies"] == 0 and not storage["refilling"]
+        writable = len(storage.get("bookies", [])) == len(nodes)
+        return voting and writable and storage["short_of_copies"] == 0 and not storage["refilling"]
 
     def _storage(self):
         return self.status().get("storage") or {}
