@@ -11,7 +11,6 @@ from .readers import Readers
 from .writers import Writers
 
 WRITE_EVERY = 0.4
-STREAM_EVERY = 8
 
 
 @dataclass(frozen=True)
@@ -21,6 +20,7 @@ class Load:
     base: int = 3000
     mentions: int = 100
     queries: int = 80
+    stream_every: int = 8
     export_every: int = 60
 
 
@@ -56,7 +56,7 @@ class Workload:
         for url in urls:
             self.add_node(url)
         self._repeat("epochs", 1, self._read_every_epoch)
-        self._repeat("streams", STREAM_EVERY, self._stream)
+        self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self._export)
 
     def add_node(self, url):
