@@ -1,7 +1,6 @@
 package coref.cluster.bookkeeper;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.apache.bookkeeper.stats.NullStatsLogger.INSTANCE;
 
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
@@ -25,6 +24,8 @@ import org.apache.bookkeeper.discover.ZKRegistrationManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.stats.StatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 
 /**
@@ -32,6 +33,7 @@ import org.apache.bookkeeper.util.DiskChecker;
  * that check, and an empty one is welcome, since {@link Copies} refills both.
  */
 record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
+  private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
   private static final long MB = 1 << 20;
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
@@ -65,10 +67,10 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
           var allocator = BookieResources.createAllocator(settings);
           DiskChecker disk = BookieResources.createDiskChecker(settings);
           LedgerDirsManager dirs =
-              BookieResources.createLedgerDirsManager(settings, disk, INSTANCE);
+              BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
           LedgerStorage storage =
               BookieResources.createLedgerStorage(
-                  settings, ledgers.client().getLedgerManager(), dirs, dirs, INSTANCE, allocator);
+                  settings, ledgers.client().getLedgerManager(), dirs, dirs, NO_STATS, allocator);
           BookieImpl bookie =
               new BookieImpl(
                   settings,
@@ -77,12 +79,12 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
                   disk,
                   dirs,
                   dirs,
-                  INSTANCE,
+                  NO_STATS,
                   allocator,
                   BookieServiceInfo.NO_INFO);
           BookieServer server =
               new BookieServer(
-                  settings, bookie, INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
+                  settings, bookie, NO_STATS, allocator, new UncleanShutdownDetectionImpl(dirs));
           server.start();
           if (!server.isRunning()) {
             throw new IOException("The bookie could not replay its journal: see logs/bookie.log");

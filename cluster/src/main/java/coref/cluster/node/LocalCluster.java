@@ -190,7 +190,7 @@ public final class LocalCluster {
 
   /** Kills all of a node's processes at once. */
   public void kill(NodeConfig node) throws InterruptedException {
-    for (List<ProcessHandle> left; !(left = processes(node)).isEmpty(); ) {
+    for (var left = processes(node); !left.isEmpty(); left = processes(node)) {
       left.forEach(ProcessHandle::destroyForcibly);
       Thread.sleep(POLL_MILLIS / 10);
     }

@@ -82,17 +82,13 @@ final class LedgerAppender implements IngestLog.Appender {
 
   @Override
   public long backlog(Cut published) {
-    long backlog = 0;
-    for (Map.Entry<Long, Long> own : acknowledged.entrySet()) {
-      long lacking = own.getValue() - published.of(own.getKey()).mentions();
-      if (lacking > 0) {
-        backlog += lacking;
-      } else {
-        // Once it is trimmed, cuts leave the stream out, and it would look new.
-        acknowledged.remove(own.getKey(), own.getValue());
-      }
-    }
-    return backlog;
+    // Once it is trimmed, cuts leave a stream out, and it would look new.
+    acknowledged.entrySet().removeIf(own -> lacking(published, own) == 0);
+    return acknowledged.entrySet().stream().mapToLong(own -> lacking(published, own)).sum();
+  }
+
+  private static long lacking(Cut published, Map.Entry<Long, Long> stream) {
+    return Math.max(0, stream.getValue() - published.of(stream.getKey()).mentions());
   }
 
   private void run() {

@@ -64,7 +64,9 @@ final class LedgerBlobs implements Blobs {
       WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id));
       Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
       long entry = 0;
-      for (byte[] bytes; (bytes = in.readNBytes(ENTRY_BYTES)).length > 0; ) {
+      for (byte[] bytes = in.readNBytes(ENTRY_BYTES);
+          bytes.length > 0;
+          bytes = in.readNBytes(ENTRY_BYTES)) {
         if (inFlight.size() == window) {
           Ledgers.await(inFlight.remove());
         }

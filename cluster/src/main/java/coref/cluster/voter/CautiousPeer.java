@@ -60,7 +60,8 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private VoterStatus status(long term, long zxid, long leader) {
-    return new VoterStatus(getMyId(), ensemble(), term, zxid, leader, caughtUp);
+    return new VoterStatus(
+        getMyId(), ensemble(), term, zxid, leader, caughtUp, getZabState() == ZabState.BROADCAST);
   }
 
   Ensemble ensemble() {
@@ -112,7 +113,11 @@ final class CautiousPeer extends QuorumPeer {
 
   private void awaitWitnesses() throws InterruptedException {
     int reported = -1;
-    for (Witnesses heard; !(heard = witnesses(newestEnsemble(), NOBODY)).enough(waitedLong()); ) {
+    while (true) {
+      Witnesses heard = witnesses(newestEnsemble(), NOBODY);
+      if (heard.enough(waitedLong()) && heard.ofOneMind()) {
+        return;
+      }
       if (heard.others().size() != reported) {
         reported = heard.others().size();
         LOG.info("Waiting to vote: {} of {} other voters answer", reported, ensemble().size() - 1);

@@ -27,7 +27,7 @@ final class VoterFolder {
       """
       tickTime=500
       syncLimit=6
-      initLimit=30
+      initLimit=14
       connectToLearnerMasterLimit=5
       maxSessionTimeout=60000
       maxClientCnxns=0

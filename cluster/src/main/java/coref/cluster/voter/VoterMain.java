@@ -123,7 +123,7 @@ public final class VoterMain {
   private void startAfreshIfSafe(Ensemble known) throws IOException {
     long running =
         VoterStatus.askAll(known, node.secret()).values().stream()
-            .filter(voter -> voter.caughtUp() && voter.leader() != VoterStatus.NOBODY)
+            .filter(VoterStatus::serving)
             .count();
     if (peer.status().isEmpty() && running >= known.quorum()) {
       log.error("Cannot load this voter's files. Deleting them, to copy the leader's");

@@ -1,5 +1,8 @@
 package coref.cluster.voter;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import java.util.Collection;
@@ -36,10 +39,23 @@ record Witnesses(Ensemble ensemble, List<VoterStatus> others) {
    *     down. A write is then lost only if all of its copies are: on old disks or absent ones
    */
   boolean enough(boolean waitedLong) {
-    int needed = ensemble.size() - ensemble.quorum() + 1;
+    int needed = needed();
     return others.stream().filter(VoterStatus::caughtUp).count() >= needed
         || others.size() == ensemble.size() - 1
         || (waitedLong && others.stream().filter(voter -> voter.term() > 0).count() >= needed);
+  }
+
+  /**
+   * Whether enough of them follow one leader, or look for one. Otherwise this voter's ballot could
+   * elect a leader that it must then refuse, and keep the others apart in two hopeful minorities.
+   */
+  boolean ofOneMind() {
+    return others.stream().collect(groupingBy(VoterStatus::leader, counting())).values().stream()
+        .anyMatch(voters -> voters >= needed());
+  }
+
+  private int needed() {
+    return ensemble.size() - ensemble.quorum() + 1;
   }
 
   boolean noneAheadOf(VoterStatus leader) {

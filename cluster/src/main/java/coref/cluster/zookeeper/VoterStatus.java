@@ -15,9 +15,16 @@ import java.util.Map;
  * @param leader the id of the voter that it follows, its own if it leads, or {@link #NOBODY}
  * @param caughtUp whether it has been level with a leader since its process started. If not, its
  *     disk may be an old copy
+ * @param serving whether it is level with its leader now, in a quorum
  */
 public record VoterStatus(
-    long id, Ensemble ensemble, long term, long zxid, long leader, boolean caughtUp) {
+    long id,
+    Ensemble ensemble,
+    long term,
+    long zxid,
+    long leader,
+    boolean caughtUp,
+    boolean serving) {
   public static final long NOBODY = -1;
 
   /** The order in which ZooKeeper prefers leaders. */
@@ -37,6 +44,6 @@ public record VoterStatus(
   }
 
   public boolean follows(long voter) {
-    return caughtUp && leader == voter;
+    return serving && leader == voter;
   }
 }

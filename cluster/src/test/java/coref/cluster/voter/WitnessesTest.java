@@ -16,15 +16,15 @@ class WitnessesTest {
       Ensemble.founders(IntStream.range(0, 5).mapToObj(i -> new Address("h" + i, 100)).toList());
 
   private static VoterStatus running(long id) {
-    return new VoterStatus(id, FIVE, 3, 30, 5, true);
+    return new VoterStatus(id, FIVE, 3, 30, 5, true, true);
   }
 
   private static VoterStatus restarted(long id) {
-    return new VoterStatus(id, FIVE, 3, 30, NOBODY, false);
+    return new VoterStatus(id, FIVE, 3, 30, NOBODY, false, false);
   }
 
   private static VoterStatus empty(long id) {
-    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false);
+    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, false);
   }
 
   private static Witnesses heard(VoterStatus... voters) {
@@ -53,13 +53,19 @@ class WitnessesTest {
 
   @Test
   void aFollowerOfAnotherLeaderIsNoWitness() {
-    VoterStatus elsewhere = new VoterStatus(3, FIVE, 3, 30, 2, true);
+    VoterStatus elsewhere = new VoterStatus(3, FIVE, 3, 30, 2, true, true);
     assertThat(heard(elsewhere, running(4), running(5)).enough(true)).isFalse();
   }
 
   @Test
+  void noBallotIsCastWhileTheOthersAreInTwoCamps() {
+    assertThat(heard(restarted(2), restarted(3), running(4), running(5)).ofOneMind()).isFalse();
+    assertThat(heard(restarted(2), running(3), running(4), running(5)).ofOneMind()).isTrue();
+  }
+
+  @Test
   void aLeaderBehindAnyWitnessIsNotVouchedFor() {
-    VoterStatus laterWrite = new VoterStatus(2, FIVE, 3, 31, NOBODY, false);
+    VoterStatus laterWrite = new VoterStatus(2, FIVE, 3, 31, NOBODY, false, false);
     assertThat(heard(laterWrite, restarted(3)).noneAheadOf(restarted(5))).isFalse();
     assertThat(heard(empty(2), restarted(3)).noneAheadOf(restarted(5))).isTrue();
   }
