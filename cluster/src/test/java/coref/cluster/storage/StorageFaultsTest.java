@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -148,8 +149,11 @@ class StorageFaultsTest {
       String id = "m" + acknowledged.size();
       Rig.retry(() -> appender.append(batch(id)).get());
       acknowledged.add(id);
-      String text = id.repeat(300_000);
-      Path file = Files.writeString(dir.resolve("blob"), text);
+      // Noise does not compress, so a bookie stores it as it is.
+      byte[] noise = new byte[600_000];
+      new Random(acknowledged.size()).nextBytes(noise);
+      String text = new String(noise, ISO_8859_1);
+      Path file = Files.write(dir.resolve("blob"), noise);
       blobs.put(Rig.retry(() -> storage.blobs().put(file, 1)), text);
     }
   }
@@ -165,7 +169,7 @@ class StorageFaultsTest {
             storage.blobs().fetch(blob.getKey(), file);
             return null;
           });
-      assertThat(Files.readString(file).equals(blob.getValue()))
+      assertThat(Files.readString(file, ISO_8859_1).equals(blob.getValue()))
           .as("blob %d", blob.getKey())
           .isTrue();
     }
@@ -182,12 +186,17 @@ class StorageFaultsTest {
   }
 
   /** Changes the blobs' text wherever the bookie has it, and nothing around it. */
-  private static void corruptBlobs(NodeConfig node) throws IOException {
+  private void corruptBlobs(NodeConfig node) throws IOException {
     int changed = 0;
     try (Stream<Path> tree = Files.walk(node.path("bookie"))) {
       for (Path file : tree.filter(it -> it.toString().matches(".*\\.(txn|log)")).toList()) {
         String before = Files.readString(file, ISO_8859_1);
-        String after = before.replaceAll("(m\\d)\\1{7}", "corrupt!corrupt!");
+        String after = before;
+        for (String blob : blobs.values()) {
+          for (int at = 1_000; at < blob.length(); at += 100_000) {
+            after = after.replace(blob.substring(at, at + 16), "corrupt!corrupt!");
+          }
+        }
         Files.writeString(file, after, ISO_8859_1);
         changed += before.equals(after) ? 0 : 1;
       }
