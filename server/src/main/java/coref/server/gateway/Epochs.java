@@ -32,10 +32,10 @@ final class Epochs implements AutoCloseable {
   private final NewestSnapshot latest;
   private final Pool lookups = new Pool("older-epochs", 2);
 
-  Epochs(Storage storage) {
+  Epochs(Storage storage, Metrics metrics) {
     this.pointer = storage.pointer();
     this.blobs = storage.blobs();
-    this.latest = new NewestSnapshot(pointer);
+    this.latest = new NewestSnapshot(pointer, metrics::waitedForEpoch);
   }
 
   /** The newest snapshot known here, if any. It may be stale. */

@@ -36,7 +36,7 @@ public final class Gateway implements AutoCloseable {
     SnapshotReader.warmUp();
     uploads = new Uploads(limits);
     connections = new Connections(limits);
-    epochs = new Epochs(deployment.storage());
+    epochs = new Epochs(deployment.storage(), metrics);
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     Queries queries = new Queries(deployment, epochs, metrics);

@@ -33,6 +33,15 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
+  private final Histogram epochWaits =
+      Histogram.builder()
+          .name("coref_epoch_wait_seconds")
+          .help("Requests that had to wait to learn the newest epoch, for want of a lease")
+          .classicOnly()
+          .classicUpperBounds(.005, .01, .025, .05, .1, .25, 1)
+          .withoutExemplars()
+          .register(registry);
+
   private final Counter acknowledged =
       Counter.builder()
           .name("coref_acknowledged_mentions_total")
@@ -84,6 +93,10 @@ final class Metrics {
 
   void answered(String route, int status, long nanos) {
     requests.labelValues(route, Integer.toString(status)).observe(nanos / 1e9);
+  }
+
+  void waitedForEpoch(long nanos) {
+    epochWaits.observe(nanos / 1e9);
   }
 
   void remembered() {

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.function.LongConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -28,13 +29,15 @@ final class NewestSnapshot implements AutoCloseable {
   private static final long IDLE_MILLIS = 500;
 
   private final EpochPointer pointer;
+  private final LongConsumer waitedNanos;
   private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
   private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
 
   /** Does not wait for the pointer, so a node that starts while cut off can say so. */
-  NewestSnapshot(EpochPointer pointer) {
+  NewestSnapshot(EpochPointer pointer, LongConsumer waitedNanos) {
+    this.waitedNanos = waitedNanos;
     this.pointer = pointer;
     reader.setDaemon(true);
     reader.start();
@@ -53,7 +56,8 @@ final class NewestSnapshot implements AutoCloseable {
       nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
       notifyAll();
     }
-    return nextRead.exceptionallyCompose(failure -> failedFuture(unsure()));
+    long began = System.nanoTime();
+    return nextRead.whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began)).exceptionallyCompose(failure -> failedFuture(unsure()));
   }
 
   private static Problem unsure() {

@@ -85,10 +85,15 @@ public final class NodeServer implements Deployment {
             // A heap that starts small is collected in full, again and again, on its way up.
             "-Xms" + HEAP_MB + "m",
             "-Xmn" + YOUNG_MB + "m",
+            "-XX:MetaspaceSize=128m",
             // The compilers and the yielding pools give way to queries.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:CompilerThreadPriority=" + YIELDING_NICENESS,
             "-XX:JavaPriority1_To_OSPriority=" + YIELDING_NICENESS,
+            // Run as root, the JVM would also put its own threads before the node's voter.
+            "-XX:JavaPriority8_To_OSPriority=0",
+            "-XX:JavaPriority9_To_OSPriority=0",
+            "-XX:JavaPriority10_To_OSPriority=0",
             // Less inlining halves the compiler's work.
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000"));

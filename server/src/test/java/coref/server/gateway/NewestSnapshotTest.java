@@ -44,7 +44,7 @@ class NewestSnapshotTest {
 
   @Test
   void requestsNeverJoinAReadThatIsUnderWayAndShareTheNext() throws Exception {
-    try (NewestSnapshot latest = new NewestSnapshot(pointer)) {
+    try (NewestSnapshot latest = new NewestSnapshot(pointer, nanos -> {})) {
       readsBegun.acquire(2);
       CompletableFuture<Manifest> first = latest.get();
       CompletableFuture<Manifest> second = latest.get();
@@ -56,7 +56,7 @@ class NewestSnapshotTest {
 
   @Test
   void aReadThatHangsFailsTheRequestAndGivesItNoOldEpoch() throws Exception {
-    try (NewestSnapshot latest = new NewestSnapshot(pointer)) {
+    try (NewestSnapshot latest = new NewestSnapshot(pointer, nanos -> {})) {
       assertThatThrownBy(() -> latest.get().get(1, MINUTES)).hasCauseInstanceOf(Problem.class);
     }
   }
