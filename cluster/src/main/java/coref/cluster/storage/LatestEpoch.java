@@ -55,7 +55,7 @@ final class LatestEpoch implements AutoCloseable {
             }
           });
   private final Object connecting = new Object();
-  private volatile Reading last;
+  private volatile Reading lease;
   private CompletableFuture<Reading> round;
   private HedgedSessions sessions;
 
@@ -77,9 +77,9 @@ final class LatestEpoch implements AutoCloseable {
     return reading;
   }
 
-  /** The last reading, if its lease holds. One that is half spent is renewed in the background. */
+  /** The last lease, if it holds. One that is half spent is renewed in the background. */
   Optional<Reading> leasedAt(long now) {
-    Reading reading = last;
+    Reading reading = lease;
     if (reading == null || !reading.holdsAt(now)) {
       return Optional.empty();
     }
@@ -101,8 +101,12 @@ final class LatestEpoch implements AutoCloseable {
       thread.execute(
           () -> {
             try {
-              last = sessions().call(this::round);
-              begun.complete(last);
+              Reading reading = sessions().call(this::round);
+              // An announcement ends no lease: the distributor is waiting for it to run out.
+              if (!reading.pointer.moving()) {
+                lease = reading;
+              }
+              begun.complete(reading);
             } catch (IOException | RuntimeException e) {
               begun.completeExceptionally(e);
             }

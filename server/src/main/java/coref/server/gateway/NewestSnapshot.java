@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import java.util.function.LongConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +57,9 @@ final class NewestSnapshot implements AutoCloseable {
       notifyAll();
     }
     long began = System.nanoTime();
-    return nextRead.whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began)).exceptionallyCompose(failure -> failedFuture(unsure()));
+    return nextRead
+        .whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began))
+        .exceptionallyCompose(failure -> failedFuture(unsure()));
   }
 
   private static Problem unsure() {
