@@ -14,7 +14,7 @@ import org.apache.spark.SparkContext;
 /** Spark's driver and the executors that have joined it. A JVM has at most one. */
 public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   /** Mentions a shard. Such an epoch takes about ten seconds, which is what a failure may waste. */
-  private static final int SMALL_EPOCH = 2_500;
+  private static final int SMALL_EPOCH = 2_000;
 
   private final SparkContext spark;
   private final Stragglers stragglers = new Stragglers(System::nanoTime);
