@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 final class Bursts {
   /** More than this in one window is a burst. A steady feed stays below, and waits one window. */
-  static final int MENTIONS_A_WINDOW = 1_000;
+  private static final int MENTIONS_A_WINDOW = 1_000;
 
   static final int MOST_WINDOWS = 20;
 
