@@ -19,6 +19,10 @@ public final class DistributorChildren {
   /** Every stage waits for the distributor, so it goes before the executor. */
   private static final int DISTRIBUTOR_NICENESS = 7;
 
+  // Loading a base or fitting a model fills a heap. Afterwards the shards' pages need the memory.
+  private static final String GIVE_BACK_AT_ONCE = "-XX:-ShrinkHeapInSteps";
+  private static final String KEEP_LITTLE_FREE = "-XX:MaxHeapFreeRatio=55";
+
   private DistributorChildren() {}
 
   /**
@@ -32,8 +36,10 @@ public final class DistributorChildren {
     // inlining halves the compiler's work, which shares the core, and the code is no slower.
     List<String> executorOptions =
         List.of(
-            "-Xms" + executorMb + "m",
+            "-Xms" + executorMb * 2 / 5 + "m",
             "-Xmn" + executorMb / 5 + "m",
+            GIVE_BACK_AT_ONCE,
+            KEEP_LITTLE_FREE,
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000");
     // Otherwise Spark searches the network interfaces for an address of its own.
@@ -51,7 +57,7 @@ public final class DistributorChildren {
             "distributor",
             candidateMain,
             Math.max(MIN_HEAP_MB, node.memoryMb() * DISTRIBUTOR_PERCENT / 100),
-            List.of(),
+            List.of("-Xmn48m", GIVE_BACK_AT_ONCE, KEEP_LITTLE_FREE),
             environment,
             members -> members.voters().contains(node.address()),
             DISTRIBUTOR_NICENESS));

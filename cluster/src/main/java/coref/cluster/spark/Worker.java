@@ -20,6 +20,13 @@ record Worker(String node, Site site, WritesCache writes, StallGuard stallGuard,
     return instance;
   }
 
+  /** Drops earlier epochs' writes. After a large one the heap shrinks, which takes a collection. */
+  void forgetBefore(int stage) {
+    if (writes.dropBefore(stage) > Runtime.getRuntime().maxMemory() / 16) {
+      System.gc();
+    }
+  }
+
   /** Fails the task if its output would not fit on the disk. */
   void requireRoom(long bytes) {
     try {

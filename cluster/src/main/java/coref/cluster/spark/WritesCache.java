@@ -41,7 +41,15 @@ final class WritesCache {
     return writes;
   }
 
-  void dropBefore(int stage) {
-    cache.asMap().keySet().removeIf(key -> key.stage() < stage);
+  /** Returns how many bytes that frees. */
+  long dropBefore(int stage) {
+    long freed = 0;
+    for (var entry : cache.asMap().entrySet()) {
+      if (entry.getKey().stage() < stage) {
+        cache.invalidate(entry.getKey());
+        freed += entry.getValue().bytes().length;
+      }
+    }
+    return freed;
   }
 }

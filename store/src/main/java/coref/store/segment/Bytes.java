@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /**
  * The bytes of a segment, in the heap or mapped from a file of any length. Thread-safe.
@@ -31,7 +32,7 @@ final class Bytes {
     return new Bytes(new ByteBuffer[] {whole}, bytes.length);
   }
 
-  static Bytes map(Path file) throws IOException {
+  static Bytes map(Path file, Consumer<ByteBuffer> advice) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       long length = channel.size();
       ByteBuffer[] windows = new ByteBuffer[(int) (length >>> WINDOW_BITS) + 1];
@@ -40,6 +41,7 @@ final class Bytes {
         long size = Math.min(length - start, Integer.MAX_VALUE);
         windows[i] =
             channel.map(FileChannel.MapMode.READ_ONLY, start, size).order(ByteOrder.LITTLE_ENDIAN);
+        advice.accept(windows[i]);
       }
       return new Bytes(windows, length);
     }

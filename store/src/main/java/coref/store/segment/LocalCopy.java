@@ -6,12 +6,14 @@ import coref.store.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -27,16 +29,18 @@ final class LocalCopy {
   private final Segment segment;
   private final Path file;
   private final Blobs blobs;
+  private final Consumer<ByteBuffer> advice;
 
   /** Corrupt mappings too, since another thread may be in the middle of one. */
   private final List<SegmentReader> mapped = new ArrayList<>();
 
   private volatile SegmentReader reader;
 
-  LocalCopy(Segment segment, Path file, Blobs blobs) {
+  LocalCopy(Segment segment, Path file, Blobs blobs, Consumer<ByteBuffer> advice) {
     this.segment = segment;
     this.file = file;
     this.blobs = blobs;
+    this.advice = advice;
   }
 
   void open() throws IOException {
@@ -123,7 +127,7 @@ final class LocalCopy {
         crc.update(buffer, 0, read);
       }
       if (length == segment.bytes() && (int) crc.getValue() == segment.checksum()) {
-        return SegmentReader.map(path);
+        return SegmentReader.map(path, advice);
       }
       LOG.warn("{} is corrupt: it fails its checksum", path);
       return null;

@@ -9,6 +9,7 @@ import coref.store.Manifest;
 import coref.store.Segment;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,7 @@ public final class SegmentFolder implements AutoCloseable {
 
   private final Path folder;
   private final Blobs blobs;
+  private final Consumer<ByteBuffer> advice;
   private final Sweeper sweeper;
   private final ScheduledExecutorService timer;
   private final Map<Path, Use> uses = new HashMap<>();
@@ -65,10 +68,16 @@ public final class SegmentFolder implements AutoCloseable {
 
   private boolean closed;
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   public SegmentFolder(Path folder, Blobs blobs) throws IOException {
+    this(folder, blobs, mapping -> {});
+  }
+
+  /** Shows each new mapping to {@code advice}, which may tell the kernel how it will be read. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public SegmentFolder(Path folder, Blobs blobs, Consumer<ByteBuffer> advice) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.blobs = blobs;
+    this.advice = advice;
     this.sweeper = new Sweeper(folder);
     this.timer =
         Executors.newSingleThreadScheduledExecutor(
@@ -156,7 +165,7 @@ public final class SegmentFolder implements AutoCloseable {
     for (Segment segment : segments) {
       Use use =
           uses.computeIfAbsent(
-              fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs)));
+              fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs, advice)));
       use.views++;
       use.idleSweeps = 0;
       use.released = false;

@@ -3,9 +3,11 @@ package coref.store.segment;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Reads what {@link SegmentWriter} wrote. Thread-safe. Any method may throw {@link
@@ -37,8 +39,8 @@ public final class SegmentReader implements Layer {
     return new SegmentReader(Bytes.wrap(segment));
   }
 
-  static SegmentReader map(Path file) throws IOException {
-    return new SegmentReader(Bytes.map(file));
+  static SegmentReader map(Path file, Consumer<ByteBuffer> advice) throws IOException {
+    return new SegmentReader(Bytes.map(file, advice));
   }
 
   private static byte[] contents(Bytes bytes) {

@@ -54,6 +54,7 @@ class BurstsTest {
   }
 
   private static long takenFrom(LongStream arrivals) throws Exception {
-    return Bursts.awaitEnd(new GrowingLog(arrivals.iterator()), Cut.EMPTY, Duration.ofMillis(1)).mentionsSince(Cut.EMPTY);
+    return Bursts.awaitEnd(new GrowingLog(arrivals.iterator()), Cut.EMPTY, Duration.ofMillis(1))
+        .mentionsSince(Cut.EMPTY);
   }
 }
