@@ -48,6 +48,7 @@ final class TableReader {
     }
     long from = first <= header.firstKey() ? header.start() : end(find(first) - 1);
     long to = last >= header.lastKey() ? header.index() : end(find(last + 1) - 1);
+    requireWholeIndex();
     double share = (double) (to - from) / (header.index() - header.start());
     return (long) (header.bytes() * Math.max(0, Math.min(1, share)));
   }
@@ -103,6 +104,14 @@ final class TableReader {
         "block " + block + " of " + header.table().name() + " fails its check");
   }
 
+  /**
+   * A search of the index may touch a page that was cut off the file and still end well, and leave
+   * the JVM's error to strike somewhere else. The filter lies behind the index, and checks itself.
+   */
+  private void requireWholeIndex() {
+    var unused = filter.mayHold(0);
+  }
+
   private long lastKey(int block) {
     return bytes.fixed64(header.index() + (long) block * TableHeader.INDEX_ENTRY_BYTES);
   }
@@ -129,6 +138,7 @@ final class TableReader {
           return false;
         }
         number = find(first);
+ requireWholeIndex();
         block = read(number, first);
       } else if (block.key() >= last) {
         return false;

@@ -140,6 +140,29 @@ final class SegmentFolderTest {
   }
 
   @Test
+  void anEstimateOfSizeNoticesAFileThatIsCutShort() throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      Layer layer = view.layers().get(0);
+      long bytes = estimates(layer, 8);
+      for (int cuts = 1; cuts <= 10; cuts++) {
+        var unused = estimates(layer, 1_000_000);
+        Files.write(file, new byte[10]);
+        assertThat(estimates(layer, 8)).isEqualTo(bytes);
+        assertThat(blobs.fetches).hasValue(cuts);
+      }
+    }
+  }
+
+  /** A hot loop, since the JVM reports a missing page late only in compiled code. */
+  private static long estimates(Layer layer, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += layer.bytes(PACKED.id(), 1000 + i % 8, 4000);
+    }
+    return sum;
+  }
+
+  @Test
   void aScanThatMeetsCorruptionGoesOnWhereItWas() throws IOException {
     List<Long> keys = new ArrayList<>();
     try (ShardView view = folder.open(stack)) {
