@@ -129,7 +129,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
     settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
     settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
     settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);
-    settings.setMajorCompactionThreshold(0.7).setMajorCompactionInterval(120);
+    settings.setMajorCompactionThreshold(0.85).setMajorCompactionInterval(60);
     settings.setIsForceGCAllowWhenNoSpace(true);
   }
 

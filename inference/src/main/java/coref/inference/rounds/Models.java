@@ -10,4 +10,9 @@ public interface Models extends Serializable {
 
   /** Cheap when repeated. */
   Model load(String address);
+
+  /** Whether the tables of a second model would fit beside those in use. */
+  default boolean hasRoomForRefit() {
+    return true;
+  }
 }

@@ -118,6 +118,11 @@ final class Refitting {
         || (urgent && !state.is(Phase.RESCORING))) {
       state = state.with(new Refit(Phase.FITTING, null, null, 0));
     }
+    if (state.is(Phase.FITTING) && !models.hasRoomForRefit()) {
+      // One that filled the disks could neither end nor let any other epoch be published.
+      fitting = null;
+      return state.with(null);
+    }
     if (state.is(Phase.FITTING)) {
       state = fit(workers, state, size, urgent, size.mentions == previous.mentions());
     }

@@ -17,6 +17,7 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.model.Mention;
+import coref.model.Model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,6 +65,36 @@ final class DistributorTest {
       assertThat(resolver.resolution().model().version()).isNotEqualTo(firstModel);
       assertThat(resolver.resolve(source(List.of())).settled()).isTrue();
       Audit.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aRefitThatHasNoRoomIsLeftOutAndTheSearchSettles() {
+    record Cramped(Models models) implements Models {
+      @Override
+      public String save(Model model) {
+        return models.save(model);
+      }
+
+      @Override
+      public Model load(String address) {
+        return models.load(address);
+      }
+
+      @Override
+      public boolean hasRoomForRefit() {
+        return false;
+      }
+    }
+    Distributor distributor =
+        new Distributor(new Cramped(new MemoryModels()), Settings.STANDARD, null);
+    try (LocalWorkers workers = new LocalWorkers(2, 2)) {
+      Source base = send(people.mentions("base", 11_000, 2500));
+      Resolution first = distributor.advance(workers, Resolution.EMPTY, base, false).resolution();
+      workers.endEpoch();
+      Resolution next = distributor.advance(workers, first, source(List.of()), true).resolution();
+      assertThat(next.model()).isEqualTo(first.model());
+      assertThat(next.settled()).isTrue();
     }
   }
 

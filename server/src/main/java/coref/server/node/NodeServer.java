@@ -187,7 +187,10 @@ public final class NodeServer implements Deployment {
 
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
-    return backlog.allowed(cluster.gateways(), bearable, wanted);
+    List<String> gateways = cluster.gateways();
+    long free = node.segments().toFile().getUsableSpace();
+    return backlog.allowed(
+        gateways, SharedBacklog.fitting(bearable, free, gateways.size()), wanted);
   }
 
   /** The distributor looks for work by itself. */

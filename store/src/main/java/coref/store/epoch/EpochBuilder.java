@@ -50,7 +50,7 @@ final class EpochBuilder {
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
     long start = System.nanoTime();
     long epoch = base.epoch() + 1;
-    models.saveFor(epoch);
+    models.follow(base);
     Source source = LogSource.between(base.cut(), cut);
     boolean refit = refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(base, cut.mentionsSince(base.cut()))) {

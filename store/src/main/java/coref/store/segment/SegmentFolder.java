@@ -7,6 +7,7 @@ import coref.store.DiskReserve;
 import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Segment;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -14,10 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -143,6 +146,13 @@ public final class SegmentFolder implements AutoCloseable {
       }
       Files.deleteIfExists(file);
     }
+  }
+
+  /** Whether the disk has so many times as much free as the folder's files take. */
+  public boolean hasRoomFor(double times) {
+    File[] files = Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]);
+    return times * Arrays.stream(files).mapToLong(File::length).sum()
+        <= folder.toFile().getUsableSpace();
   }
 
   /** A name for a short-lived file. If its process dies, the file is swept away like any other. */

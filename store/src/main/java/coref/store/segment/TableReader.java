@@ -138,7 +138,7 @@ final class TableReader {
           return false;
         }
         number = find(first);
- requireWholeIndex();
+        requireWholeIndex();
         block = read(number, first);
       } else if (block.key() >= last) {
         return false;
