@@ -26,8 +26,32 @@ final class Ballot {
 
     private int position;
 
+    /**
+     * The latest comparisons with other entries. A search asks for the same ones again and again.
+     */
+    private Entry[] compared;
+
+    private Link[] comparisons;
+    private int next;
+
     private Entry(Value value) {
       this.value = value;
+    }
+
+    Link compareWith(Entry leader, Noise noise) {
+      if (compared == null) {
+        compared = new Entry[MOST_LEADERS];
+        comparisons = new Link[MOST_LEADERS];
+      }
+      for (int i = 0; i < MOST_LEADERS; i++) {
+        if (compared[i] == leader) {
+          return comparisons[i];
+        }
+      }
+      next = (next + 1) % MOST_LEADERS;
+      compared[next] = leader;
+      comparisons[next] = noise.compare(value, leader.value);
+      return comparisons[next];
     }
 
     private int compareRank(Entry other) {
@@ -83,6 +107,8 @@ final class Ballot {
       if (index != null) {
         index.remove(entry.value);
       }
+      // Others may remember it, and it must not keep a chain of dropped entries alive.
+      entry.compared = null;
     }
   }
 

@@ -36,8 +36,7 @@ final class Leaders {
     }
     Leaders after = new Leaders(ranking);
     for (int rank = 1; rank < ranking.length; rank++) {
-      after.links[rank] =
-          rank < unchanged ? links[rank] : after.link(ranking[rank].value, rank, noise);
+      after.links[rank] = rank < unchanged ? links[rank] : after.link(ranking[rank], rank, noise);
     }
     return after;
   }
@@ -53,7 +52,7 @@ final class Leaders {
         return links[rank];
       }
     }
-    return link(entry.value, ranked.length, noise);
+    return link(entry, ranked.length, noise);
   }
 
   /** What the others pay for being as common as they are. */
@@ -66,12 +65,12 @@ final class Leaders {
   }
 
   /** The best link to one of the first few. */
-  private Link link(Value value, int few, Noise noise) {
+  private Link link(Entry entry, int few, Noise noise) {
     Link[] options = new Link[few];
     for (int rank = 0; rank < few; rank++) {
-      options[rank] = noise.compare(value, ranked[rank].value);
+      options[rank] = entry.compareWith(ranked[rank], noise);
       if (options[rank].relation() == Relation.PART
-          && options[rank].evidence() >= value.weight
+          && options[rank].evidence() >= entry.value.weight
           && !Link.dissents(links[rank])) {
         // None can do better.
         return options[rank];
@@ -92,7 +91,7 @@ final class Leaders {
   private boolean isTaken(int vague, Link[] options, Noise noise) {
     for (int rank = 0; rank < options.length; rank++) {
       if (options[rank].relation().isRivalry()
-          && !noise.compare(ranked[rank].value, ranked[vague].value).relation().isNoise()) {
+          && !ranked[rank].compareWith(ranked[vague], noise).relation().isNoise()) {
         return true;
       }
     }

@@ -12,6 +12,9 @@ public final class Marks {
   public static final String IDENTIFIER = "\0identifier";
   private static final List<String> DATES = List.of("\0year", "\0month", "\0day");
 
+  /** Lists by how much a family name foretells a given name, since both tell of one origin. */
+  public static final long ORIGIN = Hashes.of("\0origin");
+
   private Marks() {}
 
   /** The key for a date of this precision. */

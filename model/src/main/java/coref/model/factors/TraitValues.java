@@ -45,10 +45,18 @@ public final class TraitValues {
     }
     // Founders avoid names that are taken.
     double beyond = Math.max(0, sum - weights.unique());
-    return weights.person() ? sum : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
+    return weights.person()
+        ? sum - foretold(words, weights)
+        : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
   }
 
-  static double word(String word, Weights weights) {
+  private static double foretold(List<String> words, Weights weights) {
+    return words.size() == 1
+        ? 0
+        : Math.min(weights.rarities().get(Marks.ORIGIN, 0), word(words.get(0), weights) / 3);
+  }
+
+  public static double word(String word, Weights weights) {
     return weights.person() && word.length() == 1
         ? weights.rarities().get(Field.token(Marks.INITIAL, word), INITIAL)
         : rarity(Marks.WORD, word, weights);
@@ -62,7 +70,9 @@ public final class TraitValues {
     int last = nats.length - 1;
     if (last > 0) {
       double ends = nats[0] + nats[last];
-      double scale = weights.rarities().get(Marks.wholeName(words, true), ends) / ends;
+      double scale =
+          weights.rarities().get(Marks.wholeName(words, true), ends - foretold(words, weights))
+              / ends;
       nats[0] *= scale;
       nats[last] *= scale;
     }

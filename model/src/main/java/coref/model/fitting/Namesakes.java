@@ -5,6 +5,7 @@ import coref.model.factors.Marks;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class Namesakes {
 
   /** The share of the first guess at a name's people that stays unless codes refute it. */
   private static final double FLOOR = 0.4;
+
+  /** So that no one common name decides how names go together. */
+  private static final int PER_FAMILY = 10;
 
   private static final class Tally {
     final double byWords;
@@ -40,6 +44,9 @@ final class Namesakes {
   private Namesakes() {}
 
   static void list(List<List<Observation>> entities, Population population, Weights weights) {
+    if (weights.person()) {
+      weights.rarities().put(Marks.ORIGIN, foretelling(entities, weights));
+    }
     Map<Long, Tally> tallies = new HashMap<>();
     for (List<Observation> entity : entities) {
       Map<Tally, Integer> own = new HashMap<>();
@@ -61,6 +68,35 @@ final class Namesakes {
             weights.rarities().put(name, rarity(tally, population, weights));
           }
         });
+  }
+
+  /**
+   * The log of how much more often two people of one family name have one given name than any two
+   * people do. Only those born in different years count, as they surely are two.
+   */
+  private static double foretelling(List<List<Observation>> entities, Weights weights) {
+    Map<String, List<Features>> families = new HashMap<>();
+    double found = LISTED;
+    double expected = LISTED;
+    for (List<Observation> entity : entities) {
+      Features one = entity.get(0).features();
+      String given = one.name().words().get(0);
+      if (one.birthDate() == null || one.name().words().size() == 1 || given.length() == 1) {
+        continue;
+      }
+      List<Features> family =
+          families.computeIfAbsent(one.name().clan(true), clan -> new ArrayList<>());
+      if (family.size() < PER_FAMILY) {
+        for (Features other : family) {
+          if (!one.birthDate().regionMatches(0, other.birthDate(), 0, 4)) {
+            found += given.equals(other.name().words().get(0)) ? 1 : 0;
+            expected += StrictMath.exp(-TraitValues.word(given, weights));
+          }
+        }
+        family.add(one);
+      }
+    }
+    return StrictMath.log(found / expected);
   }
 
   /** A bare mention stands alone for lack of evidence, and is no sign of a namesake. */
