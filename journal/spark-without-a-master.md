@@ -67,7 +67,11 @@ days of 60,000 under 2,000 queries a second, one run each:
 | --- | --- | --- | --- | --- |
 | a node cut off in the epoch's last stage, the worst moment | `d71ed04` | 33.4 s | 13 s | 20.7, 19.2 s: it returned, cold |
 | an executor stopped for 90 ms of every 100 | `59f080e` | 16.4 s | 12 s | 11.5, 9.8 s |
-PAUSEROW
+| the distributor paused for 30 s, 8 s into the day | `59f080e` | 74.0 s | 12 s | 30.8 s |
+
+The last is 62 s late, and misses the 60 s that we allow. The election took 10 s and the executors joined 9 to 16 s later. The
+rest is a cold cluster: the epoch took 47 s in JVMs that were still compiling, beside the queries. Executors that outlive their
+driver would mend it. We chose the restart because it is simple, and had not guessed its price on one core.
 
 With the distributor's whole node killed (`MainJobTest`, five nodes on one 32-core Xeon VM), the election took
 10.5 s, the executors had joined after 14 s, and the epoch was published after 20 s.
@@ -80,7 +84,8 @@ With the distributor's whole node killed (`MainJobTest`, five nodes on one 32-co
   test of the ports had tried only remote calls. It did find the bookie listening on every interface.
 - **Full disks come all at once.** A base of 10 million did not fit on eight disks of 8 GiB. The bookies kept
   their reserve, but shuffle and segment files took it on every node in the same stage, voters exited, and
-  ZooKeeper was gone for 85 s. Those files now leave 128 MB (`DiskReserve`).
+  ZooKeeper was gone for 85 s. Those files now leave 128 MB (`DiskReserve`). We then filled all eight disks to
+  170 MB in the middle of a day: two attempts at the epoch failed, no voter exited, no query failed, and the third attempt was published.
 - **Blame and resignation made that worse.** A failed task marks its executor, and with most marked, the
   rest would fetch everybody's shards. Three failed epochs made the leader resign, and a new leader starts the retention
   anew, so that the garbage that filled the disks might never be collected. Both rules now stand back when most executors fail.

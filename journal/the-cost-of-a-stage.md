@@ -47,7 +47,7 @@ For the other two, the loop waits until a burst has ended before it cuts the log
 
 | | a task for each shard (`a0592b0`) | a task for each core (`d71ed04`) |
 | --- | --- | --- |
-| `bench/stage-overhead 4 16 20`, warm CPU of driver, executor (both at `2dd07e8` or just after) | 41, 37 ms | 25, 21 ms |
+| `bench/stage-overhead 4 16 20`, warm CPU of driver, executor (both on later code, with and without `large`) | 41, 37 ms | 25, 21 ms |
 | `Place` in a day | 280 ms | 174 ms |
 | epochs for a day | 2 | 1 |
 | a day of 60,000 | 29.8, 28.2 s | 13.5, 13.1, 12.8 s |
@@ -60,4 +60,12 @@ the days are shorter, so more of them falls on servers that are still warming up
 
 ## Where it stands
 
-STANDS
+At `5b7fc8b`, on the same machines, a warm day of 60,000 takes 10 to 14 s, which is about 600 mentions a core-second and **far from
+the 2,000 that we aim at**. The base loads at 2,300. With ingest paced at 1,200 a second, a mention is found after 14.0 s (p99).
+Tasks fill about 40% of the cores in stages; queries take much of the rest, and so does waiting for the slowest node. Of a day's 15 s
+(the mean of four, the first cold), 3.1 are `WriteSegments`, 2.6 `Score`, and 2.3 lie outside the epoch: the wait for the burst's end, loading, and the pointer's lease.
+
+A day of 210,000 on a base of 7 million (`48ef59b`) is a large epoch, with a task for each shard. It took 55 to 69 s under 2,000 queries a
+second; one such epoch took 22 s under 500. Its cheapest stage again cost over 400 ms. An exchange that gathers blocks by node, while
+tasks stay by shard, is the next thing to build, and two hops will need it anyway. All runs are in
+[real-nodes.csv](../bench/results/real-nodes.csv).
