@@ -26,7 +26,9 @@ were cold, and nothing failed. The server on the distributor's node read 2.3 GB,
 - A server tells the kernel that its reads are random (`ReadAhead`). An executor does not: it scans and compacts.
 - Both heaps shrink. The executor collects when it drops a large epoch's writes, and the distributor once a minute.
 
-LOCALRSS
+After a base of 1 million and three days on five local nodes (a 32-core Xeon VM), an executor now holds 750 MB and the distributor
+350. They had been 1,130 to 1,400 and 600 after the same base. The base took 60 CPU-seconds a node, so the fear of a growing heap was not borne out,
+though the search had become cheaper meanwhile.
 
 **Not known.** The code has not run on those machines at that size; only the setting by hand has. An export from a cold
 server now faults page by page, and we have not timed it. At the target of 3 million mentions a node most look-ups will
