@@ -17,17 +17,32 @@ import java.util.concurrent.CompletionException;
 /**
  * Reads a shard from whichever of its copies answers. The next copy is asked as soon as the one
  * before has failed or is late, and the first answer wins (Dean and Barroso, "The Tail at Scale",
- * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one.
+ * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one. It is
+ * forgiven if its own answer follows soon: a busy core stalls often, but not for long.
  *
  * <p>A message costs more than the reads in it. So reads that begin together go first to as few
  * nodes as will do: this one, then the one that holds the most of the rest, and so on.
  */
 public final class HedgedReads {
-  /** When a copy counts as late, and when the read is given up. */
-  public record Patience(Duration hedge, Duration deadline) {
-    public static final Patience QUERY = new Patience(Duration.ofMillis(40), Duration.ofSeconds(4));
+  /**
+   * @param eager when the next copy is asked, as long as few reads need that
+   * @param hedge when it is asked in any case
+   * @param deadline when the read is given up, once every copy has been asked
+   */
+  public record Patience(Duration eager, Duration hedge, Duration deadline) {
+    public static final Patience QUERY =
+        new Patience(Duration.ofMillis(8), Duration.ofMillis(40), Duration.ofSeconds(4));
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
+
+    Patience(Duration hedge, Duration deadline) {
+      this(hedge, hedge, deadline);
+    }
   }
+
+  /** Where every node is slow, hedging every read would only double the load. */
+  private static final int READS_FOR_AN_EAGER_HEDGE = 10;
+
+  private static final int MOST_CREDIT = 200 * READS_FOR_AN_EAGER_HEDGE;
 
   /** Asks one node. */
   public interface Attempt {
@@ -39,6 +54,7 @@ public final class HedgedReads {
   private final Duration suspicion;
   private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
+  private int credit;
 
   /** A node that lost is asked last for as long as the suspicion lasts. */
   public HedgedReads(EventLoop loop, String self, Duration suspicion) {
@@ -58,6 +74,7 @@ public final class HedgedReads {
   private void begin(List<Race> races) {
     long now = System.nanoTime();
     lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
+    credit = Math.min(MOST_CREDIT, credit + races.size());
     List<Race> waiting = new ArrayList<>(races);
     for (String node = self; node != null; node = mostUseful(waiting)) {
       String first = node;
@@ -91,6 +108,7 @@ public final class HedgedReads {
     private final List<String> nodes;
     private final Patience patience;
     private final Attempt attempt;
+    private final long began = System.nanoTime();
     private int asked;
     private int failed;
     private long timer = -1;
@@ -125,7 +143,7 @@ public final class HedgedReads {
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
-              ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> askNext())
+              ? loop.vertx().setTimer(patience.eager.toMillis(), late -> askNextIfAffordable())
               : loop.vertx().setTimer(patience.deadline.toMillis(), late -> giveUp("all are late"));
       var unused =
           completedFuture(nodes.get(index))
@@ -133,8 +151,23 @@ public final class HedgedReads {
               .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
     }
 
+    private void askNextIfAffordable() {
+      long rest = patience.hedge.minus(patience.eager).toMillis();
+      if (rest == 0) {
+        askNext();
+      } else if (credit >= READS_FOR_AN_EAGER_HEDGE) {
+        credit -= READS_FOR_AN_EAGER_HEDGE;
+        askNext();
+      } else {
+        timer = loop.vertx().setTimer(rest, late -> askNext());
+      }
+    }
+
     private void ended(int index, byte[] reply, Throwable failure) {
       if (result.isDone()) {
+        if (failure == null && System.nanoTime() - began < 2 * patience.hedge.toNanos()) {
+          lostAt.remove(nodes.get(index));
+        }
         return;
       }
       if (failure == null) {

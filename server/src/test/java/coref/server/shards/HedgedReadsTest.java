@@ -26,6 +26,8 @@ class HedgedReadsTest {
   private final HedgedReads reads = new HedgedReads(loop, "self", NEVER);
   private final List<String> asked = new CopyOnWriteArrayList<>();
 
+  private final CompletableFuture<byte[]> stalled = new CompletableFuture<>();
+
   @AfterEach
   void stop() {
     loop.close();
@@ -39,6 +41,7 @@ class HedgedReadsTest {
     asked.add(node);
     return switch (node) {
       case "paused" -> new CompletableFuture<>();
+      case "stalled" -> stalled;
       case "dead" -> failedFuture(new IOException("refused"));
       default -> completedFuture(node.getBytes(UTF_8));
     };
@@ -93,6 +96,38 @@ class HedgedReadsTest {
     assertThat(read(new Patience(SOON, NEVER), "paused", "b")).isEqualTo("b");
     assertThat(read(new Patience(NEVER, NEVER), "paused", "b")).isEqualTo("b");
     assertThat(asked).containsExactly("paused", "b", "b");
+  }
+
+  @Test
+  void aCopyWhoseAnswerFollowsSoonIsForgiven() throws Exception {
+    readFromAHealthyCopy(10);
+    Patience eager = new Patience(SOON, NEVER, NEVER);
+    assertThat(read(eager, "stalled", "b")).isEqualTo("b");
+    assertThat(read(eager, "stalled", "c")).isEqualTo("c");
+    stalled.complete("stalled".getBytes(UTF_8));
+    assertThat(read(eager, "stalled", "b")).isEqualTo("stalled");
+  }
+
+  @Test
+  void onlyATenthOfTheReadsAreHedgedEagerly() throws Exception {
+    readFromAHealthyCopy(25);
+    Patience eager = new Patience(SOON, NEVER, NEVER);
+    CompletableFuture.supplyAsync(
+            () ->
+                Stream.generate(() -> reads.read(List.of("paused", "b"), eager, this::ask))
+                    .limit(9)
+                    .toList(),
+            loop)
+        .join();
+    // Its timer is set after theirs, and is no shorter.
+    read(new Patience(SOON, NEVER), "stalled", "c");
+    assertThat(asked).filteredOn("b"::equals).hasSize(3);
+  }
+
+  private void readFromAHealthyCopy(int times) throws Exception {
+    for (int i = 0; i < times; i++) {
+      read(new Patience(NEVER, NEVER), "a");
+    }
   }
 
   @Test
