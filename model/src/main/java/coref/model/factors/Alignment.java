@@ -1,9 +1,5 @@
 package coref.model.factors;
 
-import coref.model.features.Nicknames;
-import coref.model.features.Typos;
-import coref.model.features.Words;
-
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
   /** A word that is common in its own right is less likely a slip than a stranger's name. */
@@ -140,10 +136,10 @@ final class Alignment {
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
         Relation likeness =
-            mayResemble(i, j) && mayPair(i, j) ? likeness(name.words[i], leader.words[j]) : null;
+            mayResemble(i, j) && mayPair(i, j) ? Likeness.of(name.words[i], leader.words[j], person) : null;
         if (likeness != null) {
-          int slips = likeness == Relation.TYPOS ? 4 : likeness.isNoise() ? 2 : 1;
-          doubt += Math.max(0, slips * SLIP / 2 - Math.abs(name.weights[i] - leader.weights[j]));
+          int doubtful = likeness == Relation.TYPOS ? 2 * SLIP : likeness.isNoise() ? SLIP : SLIP / 2;
+          doubt += Math.max(0, doubtful - Math.abs(name.weights[i] - leader.weights[j]));
           // The relation's cost pays for one word's slip only.
           doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;
           relation = relation.worse(likeness);
@@ -158,70 +154,12 @@ final class Alignment {
   private boolean mayResemble(int i, int j) {
     int one = name.letters(i);
     int other = leader.letters(j);
+    boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
+    boolean nicknames = (initial ? one | other : one & other) < 0;
+    // Two slips change at most four letters. Short forms keep the first.
     return Integer.bitCount((one ^ other) << 1) <= 4
         || name.words[i].charAt(0) == leader.words[j].charAt(0)
-        || (person
-            && (one | other) < 0
-            && ((one & other) < 0
-                || Math.min(name.words[i].length(), leader.words[j].length()) == 1));
-  }
-
-  /** How two different words may be one, or null. */
-  private Relation likeness(String word, String leaderWord) {
-    boolean adds = word.length() > leaderWord.length();
-    String shorter = adds ? leaderWord : word;
-    String longer = adds ? word : leaderWord;
-    if (!person && Words.hasDigit(shorter) && Words.hasDigit(longer)) {
-      return null;
-    }
-    if (longer.startsWith(shorter)
-        && (shorter.length() == 1 ? person : longer.length() - shorter.length() > 1)) {
-      return adds ? Relation.REFINEMENT : Relation.PART;
-    }
-    if (person && Nicknames.related(word, leaderWord)) {
-      return Relation.PART;
-    }
-    if (person && shorter.length() == 1 && Nicknames.mayBeginWith(longer, shorter.charAt(0))) {
-      return Relation.VARIANT;
-    }
-    boolean soundAlike = longer.length() > 4 && Words.sound(word) == Words.sound(leaderWord);
-
-    int most = longer.length() < 3 ? 0 : longer.length() < 6 ? 1 : 2;
-    int slips = Typos.between(word, leaderWord, most);
-    // The ending is what tells Daniela from Daniel and Maria from Mario.
-    if (soundAlike && ending(word) == ending(leaderWord) && (slips == 1 || longer.length() > 5)) {
-      return Relation.SPELLING;
-    }
-    if (slips <= most) {
-      return slips == 1 ? Relation.TYPO : Relation.TYPOS;
-    }
-    if (!person && isContraction(shorter, longer)) {
-      return Relation.SPELLING;
-    }
-    boolean sameStem =
-        shorter.length() > 3
-            && longer.regionMatches(0, shorter, 0, Math.max(4, shorter.length() - 2));
-    return sameStem || (soundAlike && shorter.length() > 3) ? Relation.TYPOS : null;
-  }
-
-  /** Whether it keeps the first and last letters and some between, as "secs" of "secretaries". */
-  private static boolean isContraction(String shorter, String longer) {
-    if (shorter.length() < 3
-        || 3 * shorter.length() > 2 * longer.length()
-        || shorter.charAt(0) != longer.charAt(0)
-        || ending(shorter) != ending(longer)) {
-      return false;
-    }
-    int at = 0;
-    for (int i = 1; i < shorter.length() && at >= 0; i++) {
-      at = longer.indexOf(shorter.charAt(i), at + 1);
-    }
-    return at >= 0;
-  }
-
-  private static char ending(String word) {
-    char last = word.charAt(word.length() - 1);
-    return last == 'y' ? 'i' : last;
+        || (person && nicknames);
   }
 
   private void pair(int inName, int inLeader) {

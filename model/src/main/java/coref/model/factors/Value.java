@@ -39,17 +39,15 @@ public final class Value implements Comparable<Value> {
   private String joined;
 
   Value(String[] words, int[] weights, int weight, boolean complete) {
-    this.complete = complete;
     this.words = words;
     this.weights = weights;
-
-    long code = complete ? 1 : 0;
-    for (int i = 0; i < words.length; i++) {
-
-      code = Hashes.of(code, Hashes.of(words[i]));
-    }
     this.weight = weight;
-    this.fingerprint = code;
+    this.complete = complete;
+    long hash = complete ? 1 : 0;
+    for (String word : words) {
+      hash = Hashes.of(hash, Hashes.of(word));
+    }
+    fingerprint = hash;
   }
 
   Value(String code, int weight) {

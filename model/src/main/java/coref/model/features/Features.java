@@ -52,7 +52,7 @@ public record Features(
     if (mention.context() != null) {
       fields.add(Field.ofContext(mention.context(), name));
       birthDate = person && birthDate == null ? Statements.birthDate(mention.context()) : birthDate;
-      String stated = identifier == null ? Statements.identifier(mention.context()) : null;
+      String stated = identifier == null ? Statements.identifier(mention.context(), person) : null;
       identifier = stated == null ? identifier : identifier(stated);
     }
     fields.removeIf(field -> field.tokens().length == 0);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A name, read into words.
@@ -58,7 +59,7 @@ public record Name(List<String> words, String qualifier, String gender) {
       // Lord and Le are family names too, and Ben is a given name.
       if (title != null && !(last && words.size() < 2)) {
         gender = title.equals("none") ? gender : title;
-      } else if (i > 0 && GENERATIONS.containsKey(word)) {
+      } else if ((i > 0 || text.indexOf(',') >= 0) && GENERATIONS.containsKey(word)) {
         generation = GENERATIONS.get(word);
       } else if (last || words.isEmpty() || !PARTICLES.containsKey(word)) {
         words.add(word);
@@ -120,6 +121,16 @@ public record Name(List<String> words, String qualifier, String gender) {
       }
     }
     return new Name(orElse(words, text), form, null);
+  }
+
+  /** How many legal forms a text has, and so how many companies it names. */
+  static long companiesIn(String text) {
+    List<String> words = joinLetters(Words.of(text, Integer.MAX_VALUE));
+    // "Pvt Ltd" and "GmbH & Co. KG" are one.
+    words.removeIf(FILLERS::containsKey);
+    return IntStream.range(0, words.size())
+        .filter(i -> FORMS.containsKey(words.get(i)) && (i == 0 || !FORMS.containsKey(words.get(i - 1))))
+        .count();
   }
 
   /** A last word that is one slip from a usual legal form is that form. */

@@ -21,6 +21,8 @@ final class Statements {
   private static final List<String> OTHER_NUMBERS =
       List.of("phone", "fax", "case", "claim", "reference", "account");
 
+  private static final Pattern OF_A_COMPANY = Pattern.compile("(?i)(company|registration|registered) n\\w+\\W*$|(director|secretary|officer|shares) (of|in) ");
+
   private Statements() {}
 
   /** As {@link Dates#digits}, or null. */
@@ -29,10 +31,15 @@ final class Statements {
     return date == null ? null : Dates.digits(date);
   }
 
-  /** As written, or null. */
-  static String identifier(String text) {
+  /** As written; null if there is none, or it may be that of another company that the text names. */
+  static String identifier(String text, boolean person) {
     String code = after(IDENTIFIER_CUES, CODE, text);
-    return code == null || code.length() < 6 ? null : code;
+    if (code == null || code.length() < 6) {
+      return null;
+    }
+    String before = text.substring(0, text.indexOf(code));
+    boolean another = person ? Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find() : Name.companiesIn(before) > 1;
+    return another ? null : code;
   }
 
   /** Looks for the cue first, which is much faster than trying a pattern at every place. */

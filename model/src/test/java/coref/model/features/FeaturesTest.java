@@ -2,6 +2,8 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,7 +62,27 @@ class FeaturesTest {
           a number of 120000 shares                     |
           """)
   void anIdentifierIsFoundInText(String text, String code) {
-    assertThat(Statements.identifier(text)).isEqualTo(code);
+    assertThat(Statements.identifier(text, false)).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          holder of passport number 533380006, of Leeds        | 533380006
+          appointed director of Zenith (number 01234567)       |
+          signed for Zenith Ltd, registered as 01234567        |
+          signed for Zenith, company number 01234567           |
+          """)
+  void aPersonDoesNotTakeACompanysIdentifier(String text, String code) {
+    assertThat(Statements.identifier(text, true)).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
+  void aGenerationIsNoPartOfTheName(String text) {
+    assertThat(Name.ofPerson(text)).isEqualTo(new Name(List.of("john", "smith"), "jr", null));
   }
 
   @ParameterizedTest
