@@ -69,6 +69,16 @@ def long_texts(rows):
     return [(entity, {**m, "attrs": {}, "context": " ".join(text(entity))}) for entity, m in rows]
 
 
+def affiliations(rows):
+    """The distinct affiliations that name just one of some institutions, as companies. Rough labels."""
+    institutions = """Tsinghua Zhejiang Carnegie Purdue Illinois Stanford Nanyang Huazhong Microsoft IBM
+        Peking Fudan Berkeley Maryland Waterloo Toronto Nokia Minnesota Wisconsin Beihang Xidian
+        Edinburgh Cornell Princeton Rutgers Irvine Shandong""".split()
+    orgs = sorted({m["attrs"].get("org", "") for _, m in rows})
+    named = [(org, [name for name in institutions if name in org]) for org in orgs]
+    return [(found[0], {"type": "company", "name": org}) for org, found in named if len(found) == 1]
+
+
 def commonest_names(rows, count):
     names = dict(collections.Counter(m["name"] for _, m in rows).most_common(count))
     return [row for row in rows if row[1]["name"] in names]
@@ -93,6 +103,7 @@ def variants(data):
         "aminer_five_names": commonest_names(authors, 5),
         "aminer_text": as_text(authors),
         "aminer_long_text": long_texts(commonest_names(authors, 20)),
+        "aminer_affiliations": affiliations(authors),
         "mixture": authors + patents + febrl,
     }
 

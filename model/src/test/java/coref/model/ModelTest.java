@@ -73,6 +73,14 @@ class ModelTest {
   }
 
   @Test
+  void affiliationsMayDifferInWordsOnBothSides() {
+    Mention vision = company("Vision Lab, Tsinghua University, Beijing, China");
+    assertThat(gain(MODEL, vision, company("Tsinghua Univ., Beijing 100084, China"))).isPositive();
+    assertThat(gain(MODEL, vision, company("Robotics Lab, Purdue University, Lafayette, USA")))
+        .isNegative();
+  }
+
+  @Test
   void relativesAtOneAddressStayApart() {
     assertThat(gain(MODEL, person("John Okafor", HOME), person("Mary Okafor", HOME))).isNegative();
     assertThat(gain(MODEL, company("Zenith Solar Ltd", HOME), company("Zenith Finance Ltd", HOME)))

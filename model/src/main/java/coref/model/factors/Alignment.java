@@ -8,6 +8,9 @@ final class Alignment {
   /** The odds against a company's name being cut short. */
   private static final int SHORTENED = Value.units(2);
 
+  /** The share of one description that the other must have, to be a form of it. */
+  private static final double COVERED = 0.4;
+
   private final Value name;
   private final Value leader;
   private final boolean person;
@@ -40,7 +43,23 @@ final class Alignment {
       return new Link(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
     }
     Alignment pairs = new Alignment(name, leader, false);
-    return pairs.link(pairs.leftoverOfCompanies());
+    Link described =
+        name.isDescription() || leader.isDescription() ? pairs.linkOfDescriptions() : null;
+    return described != null ? described : pairs.link(pairs.leftoverOfCompanies());
+  }
+
+  /** Each writer of a description adds and drops words. Null unless the two have much in common. */
+  private Link linkOfDescriptions() {
+    int inName = name.weightWithout(looseInName);
+    int inLeader = leader.weightWithout(looseInLeader);
+    double covered =
+        Math.max(
+            inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
+    if (name.complete || leader.complete || covered < COVERED) {
+      return null;
+    }
+    int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
+    return new Link(Relation.PART, Math.max(0, (int) (shared * covered) - doubt / 2));
   }
 
   private Link link(Relation leftover) {
@@ -136,9 +155,12 @@ final class Alignment {
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
         Relation likeness =
-            mayResemble(i, j) && mayPair(i, j) ? Likeness.of(name.words[i], leader.words[j], person) : null;
+            mayResemble(i, j) && mayPair(i, j)
+                ? Likeness.of(name.words[i], leader.words[j], person)
+                : null;
         if (likeness != null) {
-          int doubtful = likeness == Relation.TYPOS ? 2 * SLIP : likeness.isNoise() ? SLIP : SLIP / 2;
+          int doubtful =
+              likeness == Relation.TYPOS ? 2 * SLIP : likeness.isNoise() ? SLIP : SLIP / 2;
           doubt += Math.max(0, doubtful - Math.abs(name.weights[i] - leader.weights[j]));
           // The relation's cost pays for one word's slip only.
           doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;

@@ -84,6 +84,10 @@ public final class TraitValues {
     List<String> words = name.words();
     double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
     double[] nats = rarities(words, weights);
+    if (Value.isDescription(words.size(), name.qualifier() != null)) {
+      // Its rarest words are its least steady ones, so each keeps its own.
+      return name(words, nats, whole, false);
+    }
     double squares = 0;
     for (double rarity : nats) {
       squares += rarity * rarity;

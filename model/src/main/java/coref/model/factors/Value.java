@@ -70,6 +70,15 @@ public final class Value implements Comparable<Value> {
     return words[words.length - 1];
   }
 
+  /** Whether a company's name is long and has no legal form, as an affiliation. */
+  static boolean isDescription(int words, boolean complete) {
+    return words >= 5 && !complete;
+  }
+
+  boolean isDescription() {
+    return isDescription(words.length, complete);
+  }
+
   /** The words without spaces. */
   String joined() {
     if (joined == null) {

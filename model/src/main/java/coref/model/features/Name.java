@@ -129,7 +129,9 @@ public record Name(List<String> words, String qualifier, String gender) {
     // "Pvt Ltd" and "GmbH & Co. KG" are one.
     words.removeIf(FILLERS::containsKey);
     return IntStream.range(0, words.size())
-        .filter(i -> FORMS.containsKey(words.get(i)) && (i == 0 || !FORMS.containsKey(words.get(i - 1))))
+        .filter(
+            i ->
+                FORMS.containsKey(words.get(i)) && (i == 0 || !FORMS.containsKey(words.get(i - 1))))
         .count();
   }
 

@@ -21,7 +21,9 @@ final class Statements {
   private static final List<String> OTHER_NUMBERS =
       List.of("phone", "fax", "case", "claim", "reference", "account");
 
-  private static final Pattern OF_A_COMPANY = Pattern.compile("(?i)(company|registration|registered) n\\w+\\W*$|(director|secretary|officer|shares) (of|in) ");
+  private static final Pattern OF_A_COMPANY =
+      Pattern.compile(
+          "(?i)(company|registration|registered) n\\w+\\W*$|(director|secretary|officer|shares) (of|in) ");
 
   private Statements() {}
 
@@ -31,14 +33,19 @@ final class Statements {
     return date == null ? null : Dates.digits(date);
   }
 
-  /** As written; null if there is none, or it may be that of another company that the text names. */
+  /**
+   * As written; null if there is none, or it may be that of another company that the text names.
+   */
   static String identifier(String text, boolean person) {
     String code = after(IDENTIFIER_CUES, CODE, text);
     if (code == null || code.length() < 6) {
       return null;
     }
     String before = text.substring(0, text.indexOf(code));
-    boolean another = person ? Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find() : Name.companiesIn(before) > 1;
+    boolean another =
+        person
+            ? Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find()
+            : Name.companiesIn(before) > 1;
     return another ? null : code;
   }
 

@@ -3,10 +3,10 @@ package coref.model.features;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeaturesTest {
   @Test
@@ -80,7 +80,8 @@ class FeaturesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
+  @ValueSource(
+      strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
   void aGenerationIsNoPartOfTheName(String text) {
     assertThat(Name.ofPerson(text)).isEqualTo(new Name(List.of("john", "smith"), "jr", null));
   }
