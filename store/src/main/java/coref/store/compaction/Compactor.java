@@ -1,6 +1,7 @@
 package coref.store.compaction;
 
 import coref.inference.stage.Sharding;
+import coref.model.Hashes;
 import coref.store.Family;
 import coref.store.Segment;
 import coref.store.segment.Layer;
@@ -33,7 +34,10 @@ import java.util.stream.Stream;
  */
 public final class Compactor {
   private static final int SLICES = 16;
-  private static final int BUDGET_IN_DELTAS = 3;
+  private static final int BUDGET_IN_DELTAS = 2;
+
+  /** With so many layers to merge, one merge is made whatever the budget. */
+  private static final int OVERDUE = 7;
 
   /**
    * @param youngBytes the size from which a segment is old
@@ -43,7 +47,7 @@ public final class Compactor {
    */
   public record Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(4 << 20, 48 << 20, 2.5, 0.25);
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 2.5, 0.25);
   }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
@@ -54,6 +58,9 @@ public final class Compactor {
   private final Limits limits;
   private final Family family;
   private final Slice whole;
+
+  /** From 0 to 1: as good as random, and the same when a task is run again. */
+  private final double luck;
 
   public Compactor(
       SegmentFolder folder,
@@ -67,6 +74,7 @@ public final class Compactor {
     this.epoch = epoch;
     this.limits = limits;
     this.whole = Slice.of(sharding, shard);
+    this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
   }
 
   /**
@@ -163,14 +171,20 @@ public final class Compactor {
     return merges;
   }
 
-  /** The first merges that fit the budget, and at least one. */
-  private static List<Merge> affordable(List<Merge> due, long budget) {
+  /**
+   * The first merges that fit the budget. One that fits in part is drawn with that chance. So small
+   * epochs keep to their budget on average, with no account to carry over, and the shards of a
+   * node, which all fill alike, do not all merge in the same one.
+   */
+  private List<Merge> affordable(List<Merge> due, long budget) {
     int count = 0;
-    for (long spent = 0; count < due.size(); count++) {
-      spent += due.get(count).bytes();
-      if (count > 0 && spent > budget) {
+    for (long left = budget; count < due.size(); count++) {
+      long bytes = due.get(count).bytes();
+      boolean overdue = count == 0 && due.get(0).inputs().size() >= OVERDUE;
+      if (left < bytes * luck && !overdue) {
         break;
       }
+      left -= bytes;
     }
     return due.subList(0, count);
   }

@@ -103,11 +103,11 @@ final class DiskBench {
       pass(1200);
     }
     System.out.printf(
-        "%-5s peak %.2f GiB, then %.2f; a shard wrote %d B a mention, at most %d MB at once, in %d ms of CPU an epoch; %d segments%n",
+        "%-5s peak %.2f GiB, then %.2f; a shard wrote %d B a new mention, at most %d MB at once, in %d ms of CPU an epoch; %d segments%n",
         name,
         peak / GIB,
         disk() / GIB,
-        written / Math.max(1, mentions),
+        mentions == 0 ? 0 : written / mentions,
         most >> 20,
         nanos / 1_000_000 / Math.max(1, epochs.size()),
         manifest.segments().get(0).size());

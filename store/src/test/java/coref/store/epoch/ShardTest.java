@@ -24,14 +24,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -227,6 +230,39 @@ final class ShardTest {
     assertThat(manifest.segments().get(SHARD))
         .hasSize(4)
         .isEqualTo(before.stream().filter(one -> one.family() != Family.GENERATION_0).toList());
+  }
+
+  @Test
+  void shardsThatFillAlikeMergeInDifferentEpochs() throws IOException {
+    Set<Long> epochsOfFirstMerge = new HashSet<>();
+    Compactor.Limits limits = new Compactor.Limits(1, 1 << 30, 1, 0.9);
+    for (int shard = 0; shard < 8; shard++) {
+      Sharding sharding = new Sharding(8);
+      List<Segment> stack = List.of();
+      for (long epoch = 1, merged = 0; merged == 0; epoch++) {
+        long first = sharding.firstKey(shard);
+        long step = (sharding.lastKey(shard) - first) / 1000;
+        int rows = epoch <= 2 ? 1000 : 50;
+        Stage fill =
+            (own, mail, tally) ->
+                LongStream.range(0, rows)
+                    .forEach(i -> own.put(PACKED, first + i * step, new byte[100]));
+        Writes writes =
+            new ShardTask(fill, sharding, shard, stack)
+                .run(local.site, List.of(), List.of())
+                .writes();
+        Tally tally =
+            new ShardTask(new WriteSegments(epoch, limits), sharding, shard, stack)
+                .run(local.site, List.of(writes), List.of())
+                .tally();
+        stack = WriteSegments.stacks(tally).get(0);
+        merged = tally.get(WriteSegments.COMPACTED_BYTES);
+        if (merged > 0) {
+          epochsOfFirstMerge.add(epoch);
+        }
+      }
+    }
+    assertThat(epochsOfFirstMerge).hasSizeGreaterThan(2);
   }
 
   private long storedBytes() {
