@@ -43,23 +43,22 @@ final class Alignment {
       return new Link(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
     }
     Alignment pairs = new Alignment(name, leader, false);
-    Link described =
-        name.isDescription() || leader.isDescription() ? pairs.linkOfDescriptions() : null;
-    return described != null ? described : pairs.link(pairs.leftoverOfCompanies());
+    boolean described =
+        (name.isDescription() || leader.isDescription()) && !name.complete && !leader.complete;
+    return described ? pairs.linkOfDescriptions() : pairs.link(pairs.leftoverOfCompanies());
   }
 
-  /** Each writer of a description adds and drops words. Null unless the two have much in common. */
+  /** Each writer of a description adds and drops words, so only the share in common counts. */
   private Link linkOfDescriptions() {
     int inName = name.weightWithout(looseInName);
     int inLeader = leader.weightWithout(looseInLeader);
     double covered =
         Math.max(
             inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
-    if (name.complete || leader.complete || covered < COVERED) {
-      return null;
-    }
     int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
-    return new Link(Relation.PART, Math.max(0, (int) (shared * covered) - doubt / 2));
+    return new Link(
+        covered < COVERED ? Relation.CONFLICT : Relation.PART,
+        Math.max(0, (int) (shared * covered) - doubt / 2));
   }
 
   private Link link(Relation leftover) {
