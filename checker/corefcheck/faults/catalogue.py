@@ -60,6 +60,7 @@ KINDS = {
     "slow-disk": Kind(storage.slow_disk, "loop devices"),
     "clocks-apart": Kind(operations.clocks_apart, "libfaketime"),
     "add-and-drain": Kind(operations.add_and_drain),
+    "add-and-drain-zookeeper-leader": Kind(partial(operations.add_and_drain, role="zookeeper-leader")),
     "refit-and-kill": Kind(operations.refit_and_kill),
     "overload": Kind(abuse.overload),
     "slow-requests": Kind(abuse.slow_requests),

@@ -9,10 +9,10 @@ from ..clients.api import status_of
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 
 
-def add_and_drain(scene):
+def add_and_drain(scene, role=None):
     """The drained node's disk is thrown away as soon as the command says that it may be."""
     cluster = scene.cluster
-    leaving = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    leaving = scene.holder(role or scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
     added = cluster.add()
     with scene.fault([added], what="added"):
         scene.expect("the new node is ready", cluster.ready)
@@ -28,6 +28,7 @@ def add_and_drain(scene):
         scene.record.probe("progress", drain.returncode == 0, "coref cluster drain succeeds")
         scene.workload.remove_node(leaving.url)
         cluster.remove(leaving)
+    scene.expect_copies()
 
 
 def refit_and_kill(scene):
