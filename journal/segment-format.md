@@ -71,9 +71,12 @@ provokes it and catches it a frame further out. That relies on how HotSpot behav
 escapes, the caller gets an error and still no wrong row. In a stress loop it escaped in 6 JVMs of 6
 before the last change, and in none of 6 after.
 
-## Still open
+That left one way out. An estimate of size read the index with no check after it, so nothing provoked
+the error, and it struck later. `SegmentFolderTest` now shows that in a hot loop. Every search of the
+index is now followed or preceded by a read of the filter, which lies behind it and checks itself.
 
-The snapshot takes 520 bytes a mention, where the target allows about 350: entities 145, keys 108,
-text 107, the lexicon 59, profiles 57, assignments 19, and 26 for two small tables. Marking a table as
-`TEXT` would save 43 on entities, 22 on the lexicon and 12 on profiles, and make a hit 5 to 9 times as
-slow. We have not done so: the rest has to come from smaller rows.
+## Size
+
+At the time the snapshot took 520 bytes a mention. Marking a table as `TEXT` would have saved 43 on
+entities, 22 on the lexicon and 12 on profiles, and made a hit 5 to 9 times as slow. We have not done
+so. [Disk](disk.md) goes on from here.
