@@ -3,7 +3,6 @@
 import gzip
 import hashlib
 import json
-import threading
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -31,16 +30,15 @@ class Record:
     def __init__(self, folder):
         self.folder = Path(folder)
         self._origin = time.monotonic()
-        self._lock = threading.Lock()
+        self._file = open(self.folder / "record.ndjson", "ab", buffering=0)
 
     def now(self):
         return time.monotonic() - self._origin
 
     def add(self, event, **fields):
         entry = {"event": event, **fields}
-        line = json.dumps(entry) + "\n"
-        with self._lock, open(self.folder / "record.ndjson", "a") as file:
-            file.write(line)
+        # One write to a file in append mode needs no lock, for which busy clients would queue.
+        self._file.write(json.dumps(entry).encode() + b"\n")
         return entry
 
     def probe(self, promise, held, detail):
@@ -58,5 +56,5 @@ class Record:
         return gzip.decompress((self.folder / name).read_bytes())
 
     def events(self):
-        with self._lock, open(self.folder / "record.ndjson") as file:
-            return [json.loads(line) for line in file]
+        with open(self.folder / "record.ndjson") as file:
+            return [json.loads(line) for line in file if line.endswith("\n")]

@@ -1,18 +1,23 @@
 """One HTTP request, and its entry in the record."""
 
+import collections
+import contextlib
 import http.client
 import json
+import time
 from urllib.parse import urlsplit
 
 from ..record import Version
 
+CONNECTION_SECONDS = 1
+"""Long enough not to run out of ports. Short enough that none is left over from an earlier fault."""
+
 
 class Api:
-    """Sends each request on a connection of its own, so that no failure is left over from an earlier fault."""
-
     def __init__(self, record, token):
         self.record = record
         self.token = token
+        self._idle = collections.defaultdict(list)
 
     def call(self, url, op, path, data=None, timeout=10, stream=False, **notes):
         """Returns the recorded exchange. Its status is None if no whole answer came.
@@ -22,12 +27,30 @@ class Api:
         """
         exchange = {"op": op, "node": url, "path": path, **notes, "status": None, "start": self.record.now()}
         try:
-            response, body = request(url, path, self.token, data, timeout)
+            response, body = self._request(url, path, data, timeout)
             exchange["end"] = self.record.now()
             exchange.update(self._answer(response, body, stream))
         except (OSError, http.client.HTTPException) as failure:
             exchange.update(end=self.record.now(), error=repr(failure)[:200])
         return self.record.add("exchange", **exchange)
+
+    def _request(self, url, path, data, timeout):
+        opened, connection = self._take_connection(url)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(connection.close)
+            reply = _send(connection, path, self.token, data, timeout)
+            on_failure.pop_all()
+        self._idle[url].append((opened, connection))
+        return reply
+
+    def _take_connection(self, url):
+        with contextlib.suppress(IndexError):
+            while True:
+                opened, connection = self._idle[url].pop()
+                if time.monotonic() - opened < CONNECTION_SECONDS:
+                    return opened, connection
+                connection.close()
+        return time.monotonic(), _connection(url)
 
     def _answer(self, response, body, stream):
         answer = {"status": response.status}
@@ -49,18 +72,8 @@ class Api:
 
 def request(url, path, token=None, data=None, timeout=10):
     """One request that is not recorded: the response and its body."""
-    address = urlsplit(url)
-    connect = http.client.HTTPSConnection if address.scheme == "https" else http.client.HTTPConnection
-    connection = connect(address.netloc, timeout=timeout)
-    headers = {"Authorization": f"Bearer {token}"} if token else {}
-    if data is not None:
-        headers["Content-Type"] = "application/x-ndjson"
-    try:
-        connection.request("GET" if data is None else "POST", path, data, headers)
-        response = connection.getresponse()
-        return response, response.read()
-    finally:
-        connection.close()
+    with contextlib.closing(_connection(url)) as connection:
+        return _send(connection, path, token, data, timeout)
 
 
 def status_of(url, path, token=None, data=None, timeout=5):
@@ -69,6 +82,23 @@ def status_of(url, path, token=None, data=None, timeout=5):
         return request(url, path, token, data, timeout)[0].status
     except (OSError, http.client.HTTPException):
         return None
+
+
+def _connection(url):
+    address = urlsplit(url)
+    return (http.client.HTTPSConnection if address.scheme == "https" else http.client.HTTPConnection)(address.netloc)
+
+
+def _send(connection, path, token, data, timeout):
+    connection.timeout = timeout
+    if connection.sock:
+        connection.sock.settimeout(timeout)
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    if data is not None:
+        headers["Content-Type"] = "application/x-ndjson"
+    connection.request("GET" if data is None else "POST", path, data, headers)
+    response = connection.getresponse()
+    return response, response.read()
 
 
 def _condensed(body):
