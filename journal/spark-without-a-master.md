@@ -73,6 +73,10 @@ The last is 62 s late, and misses the 60 s that we allow. The election took 10 s
 rest is a cold cluster: the epoch took 47 s in JVMs that were still compiling, beside the queries. Executors that outlive their
 driver would mend it. We chose the restart because it is simple, and had not guessed its price on one core.
 
+Lowering the priority of executor and distributor for the queries' sake then made it worse. On eight such nodes at peak load (`7188f04`) the
+independent checker saw a new leader take 28 and 46 s to start Spark, and an epoch over 90 s late. Both now start at the normal priority, and
+lower it after their first epoch.
+
 With the distributor's whole node killed (`MainJobTest`, five nodes on one 32-core Xeon VM), the election took
 10.5 s, the executors had joined after 14 s, and the epoch was published after 20 s.
 

@@ -13,12 +13,6 @@ public final class DistributorChildren {
   /** Spark refuses to start in less than 450 MB. A candidate touches little of it. */
   private static final int MIN_HEAP_MB = 512;
 
-  /** Queries go first. Much more, and a busy server would stretch its pauses past a heartbeat's. */
-  private static final int EXECUTOR_NICENESS = 10;
-
-  /** Every stage waits for the distributor, so it goes before the executor. */
-  private static final int DISTRIBUTOR_NICENESS = 7;
-
   // Loading a base or fitting a model fills a heap. Afterwards the shards' pages need the memory.
   private static final String GIVE_BACK_AT_ONCE = "-XX:-ShrinkHeapInSteps";
   private static final String KEEP_LITTLE_FREE = "-XX:MaxHeapFreeRatio=55";
@@ -51,15 +45,13 @@ public final class DistributorChildren {
             executorMb,
             executorOptions,
             environment,
-            members -> true,
-            EXECUTOR_NICENESS),
+            members -> true),
         new Child(
             "distributor",
             candidateMain,
             Math.max(MIN_HEAP_MB, node.memoryMb() * DISTRIBUTOR_PERCENT / 100),
             List.of("-Xmn48m", GIVE_BACK_AT_ONCE, KEEP_LITTLE_FREE),
             environment,
-            members -> members.voters().contains(node.address()),
-            DISTRIBUTOR_NICENESS));
+            members -> members.voters().contains(node.address())));
   }
 }

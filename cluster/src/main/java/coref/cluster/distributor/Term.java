@@ -2,12 +2,14 @@ package coref.cluster.distributor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.node.Niceness;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placer;
 import coref.cluster.spark.SparkDriver;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.Membership;
 import coref.store.EpochPointer.DeposedException;
+import coref.store.Manifest;
 import coref.store.Storage;
 import coref.store.epoch.EpochLoop;
 import coref.store.epoch.Site;
@@ -62,7 +64,7 @@ final class Term {
         new EpochLoop(
             site,
             driver,
-            placer::loadAhead,
+            this::beforePublishing,
             new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
     notices = new Notices(curator, leaderZnode);
   }
@@ -101,6 +103,11 @@ final class Term {
     sharedFault |= driver.hasSharedFault();
     Duration patience = sharedFault ? retention(node).plus(COLLECTION) : Duration.ZERO;
     return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > patience.toNanos();
+  }
+
+  private void beforePublishing(Manifest next) throws InterruptedException {
+    placer.loadAhead(next);
+    Niceness.DISTRIBUTOR.assume();
   }
 
   private void runEpochs() {

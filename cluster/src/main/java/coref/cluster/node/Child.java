@@ -12,7 +12,6 @@ import java.util.function.Predicate;
  *
  * @param jvmOptions they follow the defaults in {@link Jvm}, and so override them. No secrets
  * @param wanted whether this node should run it now. When that turns false, it is stopped
- * @param niceness how far it gives way to the others when they share a core, as for nice(1)
  */
 public record Child(
     String name,
@@ -20,18 +19,7 @@ public record Child(
     int heapMb,
     List<String> jvmOptions,
     Map<String, String> environment,
-    Predicate<Members> wanted,
-    int niceness) {
-
-  public Child(
-      String name,
-      Class<?> main,
-      int heapMb,
-      List<String> jvmOptions,
-      Map<String, String> environment,
-      Predicate<Members> wanted) {
-    this(name, main, heapMb, jvmOptions, environment, wanted, 0);
-  }
+    Predicate<Members> wanted) {
 
   /** A child that every node runs, whether or not the cluster is within reach. */
   public static Child everywhere(String name, Class<?> main, int heapMb, String... jvmOptions) {

@@ -77,11 +77,7 @@ final class ChildProcess {
 
   private void start() {
     startedNanos = System.nanoTime();
-    List<String> command = new ArrayList<>();
-    if (child.niceness() > 0) {
-      command.addAll(List.of("nice", "-n", String.valueOf(child.niceness())));
-    }
-    command.addAll(List.of(Jvm.java(), "-Dcoref.role=" + name()));
+    List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Dcoref.role=" + name()));
     command.addAll(Jvm.options(node, name()));
     command.add("-Xms16m");
     command.add("-Xmx" + child.heapMb() + "m");

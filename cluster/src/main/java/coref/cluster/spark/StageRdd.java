@@ -85,7 +85,7 @@ final class StageRdd extends RDD<Product2<Integer, Object>> {
   public Iterator<Product2<Integer, Object>> compute(Partition partition, TaskContext context) {
     Worker worker = Worker.ofThisProcess();
     worker.stallGuard().watch(context);
-    worker.forgetBefore(plan.number() - plan.earlier().size());
+    worker.leaveEpochsBefore(plan.number() - plan.earlier().size());
     List<Packet> mail =
         plan.hasMail() ? plan.earlier().get(plan.earlier().size() - 1).packets(context) : List.of();
     List<Product2<Integer, Object>> output = new ArrayList<>();
