@@ -57,8 +57,7 @@ CPU in ms a query:
   or fetch a corrupt segment anew, and the node could then not even ask the other copy. No slow disk
   was tried; this rests on the argument.
 
-## What is left
+## What came next
 
-Queries take about a third of each core at the target rate. Fewer shards for each page would help
-most. Packing the reads for one node into one task, and preferring a copy on a node that is asked
-anyway, were not tried.
+Queries still took about a third of each core at the target rate. [The next entry](queries-beside-the-catch-up.md)
+goes on from there, and brings the optimizing compiler back.
