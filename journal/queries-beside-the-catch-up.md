@@ -58,6 +58,9 @@ Now the executor has a niceness of 10, the distributor 7, and those threads of t
 the compiler. The price: under an overload of queries, epochs get about a tenth of a core, and pauses stretch accordingly. A JVM that
 is not run as root warns once that it could not raise a priority, which it is not asked to.
 
+We overlooked a failover. At peak load on the real machines, a new distributor took up to 46 s to start Spark behind a busy server, and
+the epoch was over 90 s late. The independent checker found it. Both now give way only after their first epoch (`ea40b04`).
+
 **`SCHED_IDLE` for the executors** (`chrt -i`) gave 3.4 / 71, which is within the noise. It would let queries stop the epochs, and lost.
 
 ## The lease
