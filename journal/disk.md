@@ -38,7 +38,7 @@ mention for 480 of rows, and stayed so while the service was idle. The price: a 
 ledgers a shard in place of one, and under heavy ingest a cursor may be refused after 30 seconds.
 
 **Bookies hold compressed blobs.** Their three copies are only read whole, so they can have the
-compression that point reads could not afford. It costs about 4 µs for each KB written.
+compression that point reads could not afford. It costs about 5 µs for each KB written.
 
 **The shard server deletes its outdated copies** after 30 seconds. A shorter sweep for all processes
 would have let an executor delete a whole node's files while its server restarts.
@@ -90,7 +90,7 @@ those three days** than the old one, which had happened to start them with no ga
 to tell whether that lasts. We chose it for the paced epochs: on real nodes all shards merged in the
 same epoch, and freshness suffered. Now a merge that an epoch cannot afford is drawn by chance, from a
 hash of the epoch and the shard. With chance alone, the test of pure churn found 14 layers or more, so a
-merge of seven is made regardless. Files of 4 MiB gain nothing for 160 segments a shard, which every
+merge of seven is made regardless. Files of 4 MiB gain little for 160 segments a shard, which every
 query carries; we have about 100.
 
 ## What lost
@@ -104,7 +104,7 @@ query carries; we have about 100.
 
 ## What is left
 
-With no garbage at all, 2 × 438 + 3 × 344 bytes make 5.3 GiB. A 3% day rewrites about a fifth of the
+With no garbage at all, 2 × 438 + 3 × 344 bytes make 5.3 GiB. A 3% day rewrites about a seventh of the
 entities' bytes, so there always is garbage. No tuning closes that gap. Two designs might:
 erasure coding in place of three copies (1.5 times the bytes for the same two losses), and writing an
 entity's new mentions without its old ones. The first replaces BookKeeper's rebuilding with our own, and

@@ -43,7 +43,7 @@ public final class Ids {
   /** As users see it. */
   public static String format(long entity) {
     String digits = HexFormat.of().toHexDigits(entity);
-    return "e" + (entity << 4 * SHORT_DIGITS == 0 ? digits.substring(0, SHORT_DIGITS) : digits);
+    return "e" + (entity << (4 * SHORT_DIGITS) == 0 ? digits.substring(0, SHORT_DIGITS) : digits);
   }
 
   /** The id, or {@link #NONE} if no entity could have it. */
@@ -52,6 +52,6 @@ public final class Ids {
       return NONE;
     }
     int digits = text.length() - 1;
-    return HexFormat.fromHexDigitsToLong(text, 1, text.length()) << 4 * (DIGITS - digits);
+    return HexFormat.fromHexDigitsToLong(text, 1, text.length()) << (4 * (DIGITS - digits));
   }
 }

@@ -100,7 +100,7 @@ final class CompactionBench {
         "%-5s written %.1fx, most in an epoch %d MB at full size, depth %.1f (at most %d), peak space %.2fx, at most %d segments in %d bytes%n",
         name,
         written / (4.0 * epochs * mentionsEach * storedRowBytes()),
-        largest * SCALE >> 20,
+        (largest * SCALE) >> 20,
         depth / epochs,
         deepest,
         space,

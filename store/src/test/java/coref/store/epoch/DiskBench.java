@@ -155,8 +155,8 @@ final class DiskBench {
     local.storage.blobs().fetch(segment.blob(), file);
     long bytes = 0;
     try (InputStream in = Files.newInputStream(file)) {
-      for (byte[] entry; (entry = in.readNBytes(256 << 10)).length > 0; ) {
-        bytes += Zstd.compress(entry, 3).length;
+      while (in.available() > 0) {
+        bytes += Zstd.compress(in.readNBytes(256 << 10), 3).length;
       }
     }
     Files.delete(file);
