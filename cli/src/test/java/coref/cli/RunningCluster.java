@@ -22,6 +22,9 @@ final class RunningCluster {
   private final Path dir;
   private Listing listing;
 
+  /** Taken while they run: a handle, unlike a killed node's pid, never comes to mean another. */
+  private List<ProcessHandle> supervisors;
+
   RunningCluster(Path dir) {
     this.dir = dir;
   }
@@ -29,6 +32,7 @@ final class RunningCluster {
   void up(Object... options) throws IOException, InterruptedException {
     coref(Stream.concat(Stream.of("cluster", "up", "--dir", dir), Stream.of(options)).toArray());
     listing = new ObjectMapper().readValue(dir.resolve("cluster.json").toFile(), Listing.class);
+ supervisors = nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
   }
 
   void down() throws IOException, InterruptedException {
@@ -80,8 +84,7 @@ final class RunningCluster {
 
   /** The nodes' supervisors and all that they have started. */
   List<ProcessHandle> processes() {
-    return nodes().stream()
-        .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+    return supervisors.stream().filter(ProcessHandle::isAlive)
         .flatMap(node -> Stream.concat(Stream.of(node), node.descendants()))
         .toList();
   }
