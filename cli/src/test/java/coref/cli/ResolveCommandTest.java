@@ -13,6 +13,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,8 +94,8 @@ final class ResolveCommandTest {
     Path base = generate("ordinary", 5000);
     Path truth = folder.resolve("truth.tsv");
     assertThat(run("ablate", base, truth, "--baselines=standard,paper", "--seconds=1e-9")).isZero();
-    String[] rows = out.toString().split("\n");
-    assertThat(score(rows[rows.length - 1])).isLessThan(score(rows[1]) * 3 / 4);
+    List<String> rows = out.toString().lines().toList();
+    assertThat(score(rows.get(rows.size() - 1))).isLessThan(score(rows.get(1)) * 3 / 4);
   }
 
   private static long score(String row) {

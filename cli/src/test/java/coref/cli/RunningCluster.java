@@ -32,7 +32,7 @@ final class RunningCluster {
   void up(Object... options) throws IOException, InterruptedException {
     coref(Stream.concat(Stream.of("cluster", "up", "--dir", dir), Stream.of(options)).toArray());
     listing = new ObjectMapper().readValue(dir.resolve("cluster.json").toFile(), Listing.class);
- supervisors = nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
+    supervisors = nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
   }
 
   void down() throws IOException, InterruptedException {
@@ -84,7 +84,8 @@ final class RunningCluster {
 
   /** The nodes' supervisors and all that they have started. */
   List<ProcessHandle> processes() {
-    return supervisors.stream().filter(ProcessHandle::isAlive)
+    return supervisors.stream()
+        .filter(ProcessHandle::isAlive)
         .flatMap(node -> Stream.concat(Stream.of(node), node.descendants()))
         .toList();
   }

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -50,7 +50,7 @@ final class Crew {
 
   private final Supplier<Placement> placement;
   private final Stragglers stragglers;
-  private final SortedMap<String, String> executorOf = new TreeMap<>();
+  private final NavigableMap<String, String> executorOf = new TreeMap<>();
   private final Map<String, Integer> coresOf = new HashMap<>();
   private final Map<String, String> blamed = new HashMap<>();
   private long changedAt = System.nanoTime();

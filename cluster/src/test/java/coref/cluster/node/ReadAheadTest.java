@@ -22,10 +22,13 @@ class ReadAheadTest {
     Path file = Files.write(folder.resolve("mapped"), new byte[10_000]);
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-      assertThat(flagsOf(file)).doesNotContain(RANDOM_READS);
-      ReadAhead.turnOff(mapping);
-      assertThat(flagsOf(file)).contains(RANDOM_READS);
-      Reference.reachabilityFence(mapping);
+      try {
+        assertThat(flagsOf(file)).doesNotContain(RANDOM_READS);
+        ReadAhead.turnOff(mapping);
+        assertThat(flagsOf(file)).contains(RANDOM_READS);
+      } finally {
+        Reference.reachabilityFence(mapping);
+      }
     }
   }
 
