@@ -54,4 +54,9 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
 - When the leader's disk filled, four healthy voters once served nothing for 49 s. They sat in two pairs, each waiting out `initLimit` for a
   third. Some logs were lost, but the rest fit one explanation: the restarted voter gave each pair its ballot, and then refused the winner for
   want of witnesses. It now casts none until three others are of one mind, and `initLimit` is 7 s. That split depends on a race, and no test reproduces it.
+- After ZooKeeper's leader was drained, the status named no leader, and the spare never became a voter. A leader that leaves
+  names its successor without an election, and a voter noted its leader only at the end of one. So all four went on naming the old
+  leader, were no witnesses for the new one, and ran no steward. The leader is now noted whenever a voter begins to lead or follow;
+  the rule in `Witnesses` is unchanged. The checker found it (`--kinds add-and-drain-zookeeper-leader`); our own drain test had
+  never drained the leader.
 - The bookie listened on every interface although it was given an address. The test that connects to each port found it.

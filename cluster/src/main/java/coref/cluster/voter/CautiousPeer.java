@@ -39,8 +39,8 @@ final class CautiousPeer extends QuorumPeer {
   private final long startedNanos = System.nanoTime();
   private volatile boolean caughtUp;
 
-  /** As of the last election. Null until the disk has been read. */
-  private volatile VoterStatus elected;
+  /** As of the last change of leader. Null until the disk has been read. */
+  private volatile VoterStatus atLastChange;
 
   CautiousPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
@@ -49,7 +49,7 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   Optional<VoterStatus> status() {
-    VoterStatus then = elected;
+    VoterStatus then = atLastChange;
     if (then == null) {
       return Optional.empty();
     }
@@ -71,10 +71,17 @@ final class CautiousPeer extends QuorumPeer {
   @Override
   public void setZabState(ZabState state) {
     super.setZabState(state);
-    if (state == ZabState.BROADCAST) {
+    if (state == ZabState.DISCOVERY) {
+      // Not at the end of an election: a leader that leaves names its successor without one.
+      noteLeader(getCurrentVote().getId());
+    } else if (state == ZabState.BROADCAST) {
       caughtUp = true;
       LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
     }
+  }
+
+  private void noteLeader(long leader) {
+    atLastChange = status(term(), getLastLoggedZxid(), leader);
   }
 
   @Override
@@ -94,7 +101,7 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private Vote elect(Election election) throws InterruptedException {
-    elected = status(term(), getLastLoggedZxid(), NOBODY);
+    noteLeader(NOBODY);
     boolean trusted = caughtUp || node.setting(TRUST_DISK).isPresent();
     if (!trusted) {
       folder.sync();
@@ -102,13 +109,12 @@ final class CautiousPeer extends QuorumPeer {
     }
     Vote vote = election.lookForLeader();
     if (vote == null || trusted || vouchedFor(vote.getId())) {
-      elected = status(elected.term(), elected.zxid(), vote == null ? NOBODY : vote.getId());
       return vote;
     }
     LOG.warn("Voter {} was elected, but may lack writes: voting again", vote.getId());
     setPeerState(ServerState.LOOKING);
     Thread.sleep(ASK_AGAIN_MILLIS);
-    return new Vote(getMyId(), elected.zxid(), elected.term());
+    return new Vote(getMyId(), atLastChange.zxid(), atLastChange.term());
   }
 
   private void awaitWitnesses() throws InterruptedException {

@@ -144,6 +144,27 @@ class StorageFaultsTest {
     }
   }
 
+  /** A leader that leaves names its successor, so there is no election. */
+  @Test
+  void aSpareJoinsTheVotersWhenTheirLeaderIsDrained() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(5);
+      rig.up(6);
+      ClusterStorage storage = rig.storage(5);
+      Rig.await("five voters", () -> storage.health().voters().size() == 5);
+      String leader = storage.health().zookeeperLeader();
+      List<String> nodes =
+          rig.cluster.nodes().stream().map(node -> node.address().toString()).toList();
+      List<String> others = nodes.stream().filter(node -> !node.equals(leader)).toList();
+
+      try (Drain drain = new Drain(rig.node(5), rig.node(nodes.indexOf(leader)).id())) {
+        drain.begin();
+        Rig.await("the drain", () -> drain.duties().isEmpty());
+      }
+      Rig.await("the other five to vote", () -> storage.health().voters().containsAll(others));
+    }
+  }
+
   private void write(Storage storage, IngestLog.Appender appender) throws Exception {
     for (int i = 0; i < 3; i++) {
       String id = "m" + acknowledged.size();
