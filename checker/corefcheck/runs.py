@@ -12,6 +12,9 @@ from .faults.scene import Scene, Stuck
 from .lab.cluster import RETENTION, Cluster
 from .waiting import wait_for
 
+LAST_FAULT = "lose-all-segments"
+"""So that the last snapshot is read from what is durable, and not from the nodes' copies of it."""
+
 
 def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, seconds=math.inf):
     """Injects the faults of the plan in turn, and starts none after `seconds`."""
@@ -25,9 +28,9 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, second
         workload.start([node.url for node in cluster.nodes], RETENTION)
         try:
             scene.expect_progress(cluster.nodes, epochs=3)
-            for number, name in enumerate(plan):
-                if record.now() > seconds:
-                    break
+            for number, name in enumerate([*plan, LAST_FAULT]):
+                if record.now() > seconds and number < len(plan):
+                    continue
                 if lack := catalogue.lacking(name, cluster):
                     scene.say(f"{name} is SKIPPED: it needs {lack}")
                     continue

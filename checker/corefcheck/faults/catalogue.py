@@ -53,6 +53,7 @@ KINDS = {
     "corrupt-segments-in-use": Kind(partial(storage.corrupt_segments, while_running=True)),
     "corrupt-bookie": Kind(partial(storage.corrupt_files_of, role="bookie")),
     "corrupt-voter": Kind(partial(storage.corrupt_files_of, role="voter")),
+    "lose-all-segments": Kind(storage.lose_all_segments),
     "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),

@@ -94,6 +94,18 @@ def _corrupt(rng, path, may_truncate):
             file.write(bytes([content[position] ^ 1 << rng.randrange(8)]))
 
 
+def lose_all_segments(scene):
+    """Nodes answer from their own copies of segments, which can hide that the ledgers have lost one."""
+    nodes = scene.cluster.nodes
+    for node in nodes:
+        node.kill()
+    with scene.fault(nodes):
+        for node in nodes:
+            shutil.rmtree(node.folder / "segments")
+    for node in nodes:
+        node.start()
+
+
 def three_gone_for_good(scene):
     """One after another, ZooKeeper's leader first. New machines take their addresses only afterwards."""
     cluster, gone = scene.cluster, []
