@@ -1,8 +1,9 @@
 # Where a node's disk goes
 
 **The target** is 3 million mentions in 6 GiB, all included: 2,150 bytes a mention, for five copies.
-**It is missed.** The segments of such a node take about 7 GiB at rest and 9.5 at the peak of a load.
-On a disk of 8 GiB, plan for 2 million. Before this work, real nodes filled theirs at 1.1 million.
+**It is missed.** In a replay, the segments of such a node take about 7 GiB at rest and 9.5 to 11 at
+the peaks. We expect a disk of 8 GiB to hold 2 million, and have not tried that on real nodes. Before
+this work, those filled theirs at 1.1 million.
 
 Hardware: a 32-core Xeon VM at 2.3 GHz, shared with other work. Most figures are counts of bytes.
 
@@ -21,12 +22,17 @@ watched a cluster load a million mentions, in epochs small enough to be as many 
 | before (c590914), when settled | 16,910 | 5,848 | 10,870 | 114 | 553 |
 | after (7e1693b), when settled | 6,009 | 1,976 | 3,891 | 64 | 1,228 |
 | a minute later | 4,637 | 1,320 | 3,174 | 64 | |
+| after the retention | 3,985 | 1,320 | 2,516 | 64 | |
 
 Five copies of the live rows are 2,300 MiB. The rest was what epochs had replaced: an entity's row is
 rewritten whenever it gains a mention, so a load writes four times what it keeps. Bookies kept that
 for ten minutes, and nodes for two. This load lasts three minutes and a real one twenty, so the table
 overstates what waiting costs. Nor is all of the gain ours: the later build made 14 epochs where the
 earlier made 28, and refitted a smaller corpus.
+
+At rest that is still 3.9 GiB for a million, of which about 0.5 GiB is fixed. A local copy has 690 bytes a
+mention, half as much again as its live rows, where the replay below has a quarter more. These shards
+are a fifteenth of the target's size; we have not established that this is the reason.
 
 ## What we changed
 
