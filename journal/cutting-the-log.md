@@ -55,5 +55,10 @@ megabyte. Twenty seconds after two were deleted, the bookies' folders had shrunk
   scrub had itself pulled them into the read cache. A bookie now restarts after such a repair.
 - The status then said that all copies were there while two bookies were dead. Their registrations had outlived a restart of
   ZooKeeper. It now asks each bookie.
+- A full disk silently spoiled a bookie's copies. The checker saw the garbage collector ask for 2 GB after a loss of power, and
+  we first blamed a torn log. But that bookie's disk had been full earlier, and its next scrub replaced 942 entries. Two other disks had been
+  emptied in between, so one blob had no good copy left. Clients saw no wrong answer. We reproduced it by limiting the size of a bookie's files:
+  after one failed write BookKeeper goes on in the same entry log with wrong offsets, and moves its journal's mark past
+  entries that are only in memory. A bookie now halts instead, and replays its journal (`FailStopStorage`).
 - A stream's ledger was first created before its znode. Then a ledger without a znode might be garbage, or might belong to
   a paused gateway, and could never be deleted safely. The order is now the reverse.

@@ -111,7 +111,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
     settings.setProperty("journalPreAllocSizeMB", 4);
 
     settings.setLedgerDirNames(new String[] {folder(node).resolve("ledgers").toString()});
-    settings.setLedgerStorageClass(DbLedgerStorage.class.getName());
+    settings.setLedgerStorageClass(FailStopStorage.class.getName());
     settings.setFlushInterval(10_000);
     settings.setProperty("dbStorage_writeCacheMaxSizeMb", 48);
     settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 8);

@@ -25,6 +25,8 @@ import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -165,6 +167,26 @@ class StorageFaultsTest {
     }
   }
 
+  /** The journal has the entries, and the disk fills while they move to an entry log. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFullDiskSpoilsNoEntry() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      ClusterStorage storage = rig.storage(0);
+      write(storage, storage.log().appender());
+      long bookie = rig.pid(0, "bookie");
+      assertThat(limitFileSize(bookie, "1000000").waitFor()).isZero();
+      Rig.signal("STOP", rig.pid(1, "bookie"));
+      Rig.signal("STOP", rig.pid(2, "bookie"));
+
+      Rig.await("a write that fails", () -> entryLogBytes(rig.node(0)) >= 1_000_000);
+      limitFileSize(bookie, "unlimited").waitFor();
+      Rig.await("the entries to move", () -> entryLogBytes(rig.node(0)) >= 1_800_000);
+      assertAllThere(storage);
+    }
+  }
+
   private void write(Storage storage, IngestLog.Appender appender) throws Exception {
     for (int i = 0; i < 3; i++) {
       String id = "m" + acknowledged.size();
@@ -206,7 +228,7 @@ class StorageFaultsTest {
     return copy;
   }
 
-  /** Changes the blobs' text wherever the bookie has it, and nothing around it. */
+  /** Changes every entry of the blobs wherever the bookie has it, and nothing around it. */
   private void corruptBlobs(NodeConfig node) throws IOException {
     int changed = 0;
     try (Stream<Path> tree = Files.walk(node.path("bookie"))) {
@@ -214,7 +236,7 @@ class StorageFaultsTest {
         String before = Files.readString(file, ISO_8859_1);
         String after = before;
         for (String blob : blobs.values()) {
-          for (int at = 1_000; at < blob.length(); at += 100_000) {
+          for (int at = 1_000; at < blob.length(); at += 50_000) {
             after = after.replace(blob.substring(at, at + 16), "corrupt!corrupt!");
           }
         }
@@ -223,6 +245,19 @@ class StorageFaultsTest {
       }
     }
     assertThat(changed).isPositive();
+  }
+
+  private static Process limitFileSize(long pid, String bytes) throws IOException {
+    return new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + bytes + ":").start();
+  }
+
+  private static long entryLogBytes(NodeConfig node) throws IOException {
+    try (Stream<Path> files = Files.list(node.path("bookie/ledgers/current"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".log"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    }
   }
 
   private static String lastLogLine(NodeConfig node) throws IOException {
