@@ -36,6 +36,9 @@ public final class Counts {
   /** The change in the number of mentions of companies. */
   static final String COMPANIES = "companies";
 
+  /** Large entities with an edge that the round did not follow. */
+  static final String LARGE_WAITING = "large_waiting";
+
   static final String RESTLESS = "restless";
   static final String PAGES_MOVED = "pages_moved";
 

@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.stage.Mail;
+import coref.model.Model;
 import java.util.Comparator;
 
 /**
@@ -9,11 +10,14 @@ import java.util.Comparator;
  * @param gain positive, or 0 if the host has no room for the visitor in this round
  */
 record Edge(long visitor, long host, long key, long gain) {
-  /** A total order that both ends agree on. */
+  /**
+   * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
+   * as it does in the key index, so that many like pieces all make for one of them.
+   */
   static final Comparator<Edge> WEAKEST_FIRST =
-      Comparator.comparingLong(Edge::gain)
-          .thenComparingLong(Edge::visitor)
-          .thenComparingLong(Edge::host);
+      Comparator.comparingLong((Edge edge) -> (edge.gain + Model.NAT - 1) / Model.NAT)
+          .thenComparingLong(edge -> -edge.host)
+          .thenComparingLong(Edge::visitor);
 
   /** Tells one of the two ends. */
   void send(long end, Mail mail) {

@@ -19,15 +19,17 @@ import java.util.List;
  * is greedy: the score only rises from round to round, and an id changes only for a reason.
  */
 record Own(Context context) implements Stage {
+  private static final int LARGE = 256;
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail, tally);
     Owner owner = new Owner(context, shard, mail);
-    Visit.receive(mail).drain((host, visits) -> sample(host, visits, owner));
+    Visit.receive(mail).drain((host, visits) -> sample(host, visits, owner, tally));
     owner.report(tally);
   }
 
-  private void sample(long host, List<Visit> visits, Owner owner) {
+  private void sample(long host, List<Visit> visits, Owner owner, Tally tally) {
     // The host, if it stayed, comes first; then the visitors with the most to gain.
     visits.sort(
         Comparator.comparing((Visit visit) -> visit.row().length > 0)
@@ -45,9 +47,9 @@ record Own(Context context) implements Stage {
               ? owner.load(host)
               : context.entity(visit.entity(), visit.row(), owner.model()));
       probes.addAll(LongArrayList.wrap(visit.otherKeys()));
-      if (!hosted) {
-        probes.add(visit.key());
-      }
+      if (!hosted) { probes.add(visit.key()); }
+      boolean waits = !hosted || visit.otherKeys().length > 0;
+      if (waits && entities.get(entities.size() - 1).size() >= LARGE) { tally.add(Counts.LARGE_WAITING, 1); }
     }
     owner.sample(
         SuperEntity.of(host, entities, probes::contains),
