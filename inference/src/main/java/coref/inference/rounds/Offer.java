@@ -15,13 +15,15 @@ import java.util.List;
  * key is a vote, and a rare key a strong one.
  */
 record Offer(Context context) implements Stage {
-  private static final int CANDIDATES = 10;
+  private static final int CANDIDATES = 8;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
-  private static final double LEAST_SHARE = 0.2;
+  private static final double LEAST_SHARE = 0.25;
 
   /** The vote of one key that four entities hold. */
   private static final double CLOSE = 0.5;
+
+  private static final int MOST_CLOSE = 2;
 
   private static final Comparator<Pair> BY_CANDIDATE_RAREST_FIRST =
       Comparator.comparingLong(Pair::candidate)
@@ -63,7 +65,7 @@ record Offer(Context context) implements Stage {
               List<Votes> best = row == null ? List.of() : best(pairs);
               for (Votes votes : best) {
                 Pair pair = votes.rarest;
-                boolean close = votes.votes >= CLOSE;
+                boolean close = votes.votes >= CLOSE && best.indexOf(votes) < MOST_CLOSE;
                 mail.send(Channels.OFFERS, pair.candidate())
                     .fixed64(pair.candidate())
                     .fixed64(entity)

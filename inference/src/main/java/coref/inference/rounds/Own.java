@@ -47,9 +47,13 @@ record Own(Context context) implements Stage {
               ? owner.load(host)
               : context.entity(visit.entity(), visit.row(), owner.model()));
       probes.addAll(LongArrayList.wrap(visit.otherKeys()));
-      if (!hosted) { probes.add(visit.key()); }
+      if (!hosted) {
+        probes.add(visit.key());
+      }
       boolean waits = !hosted || visit.otherKeys().length > 0;
-      if (waits && entities.get(entities.size() - 1).size() >= LARGE) { tally.add(Counts.LARGE_WAITING, 1); }
+      if (waits && entities.get(entities.size() - 1).size() >= LARGE) {
+        tally.add(Counts.LARGE_WAITING, 1);
+      }
     }
     owner.sample(
         SuperEntity.of(host, entities, probes::contains),

@@ -71,7 +71,8 @@ final class Rounds {
   private boolean isWorthwhile() {
     long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
     // Two halves of a giant gain no more by merging than two mentions do, and matter far more.
- return context.round() < ALWAYS_WORTHWHILE || current().get(Counts.LARGE_WAITING) > 0
+    return context.round() < ALWAYS_WORTHWHILE
+        || current().get(Counts.LARGE_WAITING) > 0
         || current().get(Counts.GAIN) > WORTHWHILE_SHARE * gained;
   }
 

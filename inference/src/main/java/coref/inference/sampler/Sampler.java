@@ -20,8 +20,6 @@ public final class Sampler {
    */
   private static final int WORK_PER_MENTION = 400;
 
-  private static final int ANCHORS = 2;
-
   private final OwnedEntities entities;
   private final Tactics tactics;
   private final Effort effort;
@@ -165,7 +163,7 @@ public final class Sampler {
     }
   }
 
-  /** Looks for a fault line from a few parts, those that just came if there are any. */
+  /** Looks for a fault line from one part, which has just come if any has. */
   private boolean proposeParting(Entity entity) {
     IntList anchors = new IntArrayList(entity.parts);
     anchors.removeIf(part -> !agenda.isUnsure(part));
@@ -173,14 +171,8 @@ public final class Sampler {
       anchors.addAll(entity.parts);
     }
     effort.spend(entity.parts.size() / 16);
-    for (int tries = 0; tries < ANCHORS && !anchors.isEmpty(); tries++) {
-      int anchor = anchors.removeInt(random.nextInt(anchors.size()));
-      if (subEntities.proposeBetter(anchor, move)
-          || (mergesAndSplits.proposeSplit(anchor, move) && move.delta > 0)) {
-        return true;
-      }
-    }
-    return false;
+    int anchor = anchors.getInt(random.nextInt(anchors.size()));
+    return subEntities.proposeBetter(anchor, move) || mergesAndSplits.proposeSplit(anchor, move);
   }
 
   private boolean sendHolders(int block, Entity from, Entity to) {

@@ -247,13 +247,15 @@ final class DistributorTest {
   @Test
   void thePiecesOfAGiantAllMeetThoughEachMergeGainsLittle() {
     Map<String, String> attrs = Map.of("birth_date", "1971-04-09", "city", "Leeds");
-    List<Mention> same = IntStream.range(0, 70_000).mapToObj(i -> person("m" + i, "Maria Okafor", attrs)).toList();
+    List<Mention> same =
+        IntStream.range(0, 70_000).mapToObj(i -> person("m" + i, "Maria Okafor", attrs)).toList();
     try (Resolver resolver = new Resolver(16, 2, Settings.STANDARD, MODEL)) {
       assertThat(resolver.resolve(source(same)).entities()).isOne();
     }
   }
 
-  @Test void newEvidenceJoinsOldEntitiesAndTheLargerKeepsItsId() {
+  @Test
+  void newEvidenceJoinsOldEntitiesAndTheLargerKeepsItsId() {
     Map<String, String> first = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
     Map<String, String> second = Map.of("address", "17 polwicksen Road", "city", "dorgan");
     Map<String, String> both = new HashMap<>(first);
