@@ -6,6 +6,7 @@ import time
 from dataclasses import asdict, dataclass
 
 from ..waiting import spawn, wait_for
+from .api import status_of
 from .exports import export_and_verify
 from .readers import Readers
 from .writers import Writers
@@ -78,6 +79,8 @@ class Workload:
         self._stopped.set()
         for thread in self._threads:
             thread.join()
+        # Nodes that are gone for good would cost a time-out at every turn.
+        self.urls[:] = [url for url in self.urls if status_of(url, "/healthz")] or self.urls
         last = wait_for(self._quiet_snapshot, self._patience)
         if not self.record.probe(
             "progress", last, "after the last write, epochs come until one is settled, and then stop"
