@@ -45,6 +45,11 @@ most of it back, one constant at a time (`c590914`):
 
 We had guessed that large candidates should go first, and that more rounds would help. Neither did.
 
+Then the model gained keys, offers rose to 3.5 a mention, and `resolve` was no cheaper than Splink.
+We gave a little back (`c02689e`): 8 candidates, sub-entities tried for the best two, and one anchor
+for a split. That saves about a seventh of the search's time, for 0.001 of F1 on historical_50k. Four
+candidates inside a worker, in place of six, saved a twentieth and cost aminer_authors 0.004: not taken.
+
 ## The collector and the compiler
 
 In a 2 GiB heap, `resolve` on a million mentions took 255 CPU-seconds, of which the profile saw 150,

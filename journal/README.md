@@ -1,0 +1,45 @@
+# The journal
+
+One file for each design decision: the problem and how we knew, the options with their numbers, why
+we chose, and what we got wrong. An entry's figures are those of the commit that it names.
+
+**The model and the data**
+
+- [Two early models, and why neither shipped](two-early-models.md)
+- [The model: three factors](the-model.md)
+- [A hard corpus that keeps no state](a-corpus-without-state.md)
+- [Making the rivals strong](strong-rivals.md)
+
+**The search**
+
+- [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
+- [What the search proposes, and who owns what](moves-and-placement.md), with the paper's baselines
+- [Sealing a large entity into a few summaries](sealed-sub-entities.md)
+- [Where the search's time went](search-cost.md)
+- [Refitting without stopping](refit-beside-the-epochs.md)
+- [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
+
+**Storage**
+
+- [Segment files, against RocksDB's and Lucene's](segment-format.md)
+- [Compaction](compaction.md)
+- [Deleting blobs while distributors come and go](collection-without-locks.md)
+- [Where a node's disk goes](disk.md)
+- [Searching by name without asking every shard](name-search.md)
+
+**The cluster and its promises**
+
+- [Where the end of the log is kept](cutting-the-log.md)
+- [Reading the newest epoch](reading-the-newest-epoch.md)
+- [A voter that may have an old disk](voters-with-old-disks.md)
+- [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
+- [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
+- [Spark without a master](spark-without-a-master.md)
+
+**Speed**
+
+- [Measuring the main job without flattering it](measuring-the-main-job.md)
+- [The cost of a stage](the-cost-of-a-stage.md)
+- [The cost of a query](the-cost-of-a-query.md)
+- [Queries beside the catch-up](queries-beside-the-catch-up.md)
+- [Memory for the shards](memory-for-the-shards.md)
