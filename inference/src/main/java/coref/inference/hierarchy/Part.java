@@ -143,13 +143,4 @@ public final class Part {
     }
     return size;
   }
-
-  public boolean holds(long key) {
-    for (long held : keys()) {
-      if (held == key) {
-        return true;
-      }
-    }
-    return false;
-  }
 }
