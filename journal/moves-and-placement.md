@@ -22,8 +22,8 @@ epoch of its own, so that it can be scored, which adds some work. The rows are i
 | no sub-entities, merges or splits | 30 | 80 | .87 | .737 |
 | no super-entities: by name, then at random | 31 | 132 | .89 | .827 |
 | random placement throughout | 31 | 173 | .70 | .610 |
-| uniform proposals, on one worker | 28 | 159 | .03 | .194 |
-PAPER
+| uniform proposals, on one worker | 39 | 214 | .03 | .197 |
+| the paper's flat model: uniform, and placed at random | 31 | 376 | .06 | .203 |
 
 ## What that says
 

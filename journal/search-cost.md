@@ -50,6 +50,11 @@ We gave a little back (`c02689e`): 8 candidates, sub-entities tried for the best
 for a split. That saves about a seventh of the search's time, for 0.001 of F1 on historical_50k. Four
 candidates inside a worker, in place of six, saved a twentieth and cost aminer_authors 0.004: not taken.
 
+That left ten days of the text profile 0.018 of F1 below resolving from scratch with the same model,
+where the days join or split old entities. An edge had tried only the holders of the rarest shared
+key, and an address that father and son both hold is as rare as the phone that tells them apart.
+Trying up to three sets of holders (`27910a9`) left 0.013, for 3% more time.
+
 ## The collector and the compiler
 
 In a 2 GiB heap, `resolve` on a million mentions took 255 CPU-seconds, of which the profile saw 150,
