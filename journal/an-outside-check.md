@@ -37,7 +37,7 @@ then surely deposed when it wakes, on a fast machine and a slow one, and healing
 
 - **It missed lost data.** In one run a segment lost its last good copy in the ledgers, and all five promises
   passed, because the nodes still served it from their own files. What gave it away was a side check, for
-  `OutOfMemoryError` in any log, which we first took for a harmless torn file. Every local run now ends by deleting all
+  `OutOfMemoryError` in any log, which we first took for a harmless torn file. A local run that does not get stuck now ends by deleting all
   nodes' segment files, before the last snapshot is read. Earlier runs prove less for that reason.
 - **It believed the status.** A bookie that could not start went unnoticed for three minutes, until the run had
   removed the nodes that stood in for it. Recovery now includes that every bookie listens.
@@ -45,7 +45,8 @@ then surely deposed when it wakes, on a fast machine and a slow one, and healing
   did. Now only the message counts.
 - **It blamed a fault for the next one.** Figures ran 5 s past the healing, by when the next fault had struck. One
   miss that we reported, 12 s of 503s for a leader that was cut off, was of that kind. A window now ends where the next
-  fault is prepared.
+  fault is prepared. A second reader found that this turns 34 misses in 12 runs into passes; none came back when the
+  windows were stretched to half a second before the next fault. The 5 s after a healing are now rarely seen in full.
 - **It ran out of ports.** A connection for each request is simple, and no fault leaves a dead one behind. At 2,000
   queries a second on real machines, 15% of the queries during one fault "failed", all of them in the client. Connections
   now live for a second. That run's figures for queries and ingest were thrown away.

@@ -57,4 +57,4 @@ def remote(record, coref, load, *, seed, urls, token, retention, patience, secon
         time.sleep(min(10, left))
         silent = [url for url in urls if workload.writers.acknowledged_at.get(url, 0) < record.now() - 5]
         print(f"{record.now():7.1f} s  epoch {workload.readers.newest}; acknowledging nothing: {silent}", flush=True)
-    workload.finish()
+    workload.finish(some_may_be_gone=True)

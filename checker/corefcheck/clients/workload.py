@@ -74,13 +74,16 @@ class Workload:
     def remove_node(self, url):
         self.urls.remove(url)
 
-    def finish(self):
+    def finish(self, some_may_be_gone=False):
         """With all faults healed: stops the clients, waits for the search to settle, and reads everything."""
         self._stopped.set()
         for thread in self._threads:
             thread.join()
-        # Nodes that are gone for good would cost a time-out at every turn.
-        self.urls[:] = [url for url in self.urls if status_of(url, "/healthz")] or self.urls
+        if some_may_be_gone:
+            # Nodes that are gone for good would cost a time-out at every turn.
+            left = [url for url in self.urls if status_of(url, "/healthz")] or self.urls
+            print(f"Taken for gone: {[url for url in self.urls if url not in left]}", flush=True)
+            self.urls[:] = left
         last = wait_for(self._quiet_snapshot, self._patience)
         if not self.record.probe(
             "progress", last, "after the last write, epochs come until one is settled, and then stop"
