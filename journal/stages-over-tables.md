@@ -28,7 +28,7 @@ number of shards hardly matters: it changes only which names count as hot.
   let new entities find old ones through the ordinary round. It costs a day one round, and there is
   one path to test.
 - *Summaries in the postings,* so that the index scores edges itself: three exchanges a round instead
-  of five, for several times the index's bytes. The index is a fifth of a snapshot already.
+  of five, for several times the index's bytes. The index was a fifth of a snapshot already.
 
 ## What it costs
 

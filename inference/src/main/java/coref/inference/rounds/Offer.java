@@ -62,16 +62,20 @@ record Offer(Context context) implements Stage {
         .drain(
             (entity, pairs) -> {
               byte[] row = shard.get(entities, entity);
-              List<Votes> best = row == null ? List.of() : best(pairs);
-              for (Votes votes : best) {
-                Pair pair = votes.rarest;
-                boolean close = votes.votes >= CLOSE && best.indexOf(votes) < MOST_CLOSE;
+              if (row == null) {
+                return;
+              }
+              List<Votes> best = best(pairs);
+              byte[] head = StoredEntity.head(row);
+              for (int place = 0; place < best.size(); place++) {
+                Pair pair = best.get(place).rarest;
+                boolean close = place < MOST_CLOSE && best.get(place).votes >= CLOSE;
                 mail.send(Channels.OFFERS, pair.candidate())
                     .fixed64(pair.candidate())
                     .fixed64(entity)
                     .fixed64(pair.key())
                     .varint(close ? 1 : 0)
-                    .bytes(close ? row : StoredEntity.head(row));
+                    .bytes(close ? row : head);
               }
               tally.add(Counts.OFFERS, best.size());
             });

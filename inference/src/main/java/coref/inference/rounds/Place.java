@@ -1,12 +1,10 @@
 package coref.inference.rounds;
 
-import coref.inference.rows.Members;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
-import coref.model.ByteReader;
 import java.util.Collections;
 
 /**
@@ -32,10 +30,8 @@ record Place(Context context) implements Stage {
                       .toArray();
               if (leaves) {
                 byte[] row = shard.get(entities, entity);
-                new Visit(entity, row, best.key(), best.gain(), otherKeys).send(best.host(), mail);
-                if (shard.sharding().shardOf(best.host()) != shard.index()) {
-                  tally.add(Counts.MOVED_MENTIONS, Members.readFrom(new ByteReader(row)).size());
-                }
+                new Visit(entity, row, best.key(), best.gain(), otherKeys)
+                    .travel(best.host(), shard, mail, tally);
               } else {
                 new Visit(entity, new byte[0], 0, 0, otherKeys).send(entity, mail);
               }

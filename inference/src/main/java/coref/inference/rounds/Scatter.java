@@ -1,12 +1,10 @@
 package coref.inference.rounds;
 
-import coref.inference.rows.Members;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.model.ByteReader;
 
 /** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
 record Scatter(Context context) implements Stage {
@@ -17,10 +15,7 @@ record Scatter(Context context) implements Stage {
         context.tables().entities(),
         (entity, row) -> {
           long owner = randomOwner(entity, context, shard.sharding());
-          new Visit(entity, row, 0, 0, new long[0]).send(owner, mail);
-          if (shard.sharding().shardOf(owner) != shard.index()) {
-            tally.add(Counts.MOVED_MENTIONS, Members.readFrom(new ByteReader(row)).size());
-          }
+          new Visit(entity, row, 0, 0, new long[0]).travel(owner, shard, mail, tally);
           return true;
         });
   }

@@ -1,6 +1,10 @@
 package coref.inference.rounds;
 
+import coref.inference.rows.Members;
 import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Tally;
+import coref.model.ByteReader;
 
 /**
  * An entity that goes to the owner of a super-entity for one round.
@@ -19,6 +23,14 @@ record Visit(long entity, byte[] row, long key, long gain, long[] otherKeys) {
         .fixed64(key)
         .varint(gain)
         .longs(otherKeys);
+  }
+
+  /** Sends it, and counts its mentions as moved if the host is on another shard. */
+  void travel(long host, Shard home, Mail mail, Tally tally) {
+    send(host, mail);
+    if (home.sharding().shardOf(host) != home.index()) {
+      tally.add(Counts.MOVED_MENTIONS, Members.readFrom(new ByteReader(row)).size());
+    }
   }
 
   /** By host. */

@@ -108,11 +108,6 @@ public final class Sampler {
         || (block >= 0 && (sendHolders(block, ours, theirs) || sendHolders(block, theirs, ours)));
   }
 
-  /** By how much the score has risen. */
-  public long gained() {
-    return gained;
-  }
-
   void observe(Observer observer) {
     this.observer = observer;
   }
