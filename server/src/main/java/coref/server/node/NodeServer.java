@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.cluster.node.Child;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
-import coref.cluster.node.ReadAhead;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.model.ByteReader;
@@ -69,9 +68,7 @@ public final class NodeServer implements Deployment {
     CuratorFramework curator = ZooKeepers.connect(node);
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
-    server =
-        new ShardServer(
-            new SegmentFolder(node.segments(), storage.blobs(), ReadAhead::turnOff), loop);
+    server = new ShardServer(new SegmentFolder(node.segments(), storage.blobs()), loop);
     reads = new HedgedReads(loop, node.id(), SUSPICION);
     neighbours = new Neighbours(loop, node.secret(), cluster::members);
     backlog = new SharedBacklog(node.id(), this::backlogOf);

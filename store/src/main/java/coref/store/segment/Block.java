@@ -3,20 +3,25 @@ package coref.store.segment;
 import static coref.inference.stage.Sharding.SHORT_KEY_ZEROS;
 
 import coref.model.ByteWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** A few neighbouring rows of one table: the unit that is checked, and compressed. */
 final class Block {
   private final byte[] bytes;
+  private final int end;
   private long key;
   private int rowStart;
   private int rowEnd;
   private boolean tombstone;
 
-  /** A block whose keys all come after {@code before}. */
-  Block(byte[] bytes, long before) {
+  /** The block in this part of the bytes, whose keys all come after {@code before}. */
+  Block(byte[] bytes, int start, int end, long before) {
     this.bytes = bytes;
+    this.rowEnd = start;
+    this.end = end;
     this.key = before;
   }
 
@@ -28,20 +33,20 @@ final class Block {
         .raw(row, 0, row.length);
   }
 
-  /** Covers what the index says of the block too, so that the index needs no check of its own. */
-  static int check(byte[] stored, long offset, long before, long last) {
-    long place = KeyFilter.mix(KeyFilter.mix(KeyFilter.mix(offset) + before) + last);
-    return crc(stored) ^ (int) place;
+  /** Whether a stored block is followed by its checksum. */
+  static boolean isIntact(byte[] stored, int start, int end) {
+    return crc(stored, start, end)
+        == ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
   }
 
-  static int crc(byte[] bytes) {
+  static int crc(byte[] bytes, int start, int end) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, bytes.length);
+    crc.update(bytes, start, end - start);
     return (int) crc.getValue();
   }
 
   boolean next() {
-    if (rowEnd == bytes.length) {
+    if (rowEnd == end) {
       return false;
     }
     rowStart = rowEnd;

@@ -39,10 +39,6 @@ final class Output {
     }
   }
 
-  void align(int multiple) throws IOException {
-    write(new byte[Math.floorMod(-position(), multiple)]);
-  }
-
   /** Passes everything on, and returns the checksum. */
   int finish() throws IOException {
     flush();

@@ -10,7 +10,6 @@ import coref.store.Segment;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,7 +25,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +38,7 @@ public final class SegmentFolder implements AutoCloseable {
   private static final int SWEEP_SECONDS = 10;
 
   /** An executor opens the same files for every task, and should not check them anew each time. */
-  private static final int SWEEPS_UNTIL_UNMAPPED = 3;
+  private static final int SWEEPS_UNTIL_CLOSED = 3;
 
   /** Fills a new segment. */
   public interface Contents {
@@ -60,7 +58,6 @@ public final class SegmentFolder implements AutoCloseable {
 
   private final Path folder;
   private final Blobs blobs;
-  private final Consumer<ByteBuffer> advice;
   private final Sweeper sweeper;
   private final ScheduledExecutorService timer;
   private final Map<Path, Use> uses = new HashMap<>();
@@ -71,16 +68,10 @@ public final class SegmentFolder implements AutoCloseable {
 
   private boolean closed;
 
-  public SegmentFolder(Path folder, Blobs blobs) throws IOException {
-    this(folder, blobs, mapping -> {});
-  }
-
-  /** Shows each new mapping to {@code advice}, which may tell the kernel how it will be read. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public SegmentFolder(Path folder, Blobs blobs, Consumer<ByteBuffer> advice) throws IOException {
+  public SegmentFolder(Path folder, Blobs blobs) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.blobs = blobs;
-    this.advice = advice;
     this.sweeper = new Sweeper(folder);
     this.timer =
         Executors.newSingleThreadScheduledExecutor(
@@ -175,7 +166,7 @@ public final class SegmentFolder implements AutoCloseable {
     for (Segment segment : segments) {
       Use use =
           uses.computeIfAbsent(
-              fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs, advice)));
+              fileOf(segment), file -> new Use(new LocalCopy(segment, file, blobs)));
       use.views++;
       use.idleSweeps = 0;
       use.released = false;
@@ -187,7 +178,7 @@ public final class SegmentFolder implements AutoCloseable {
   private synchronized void release(List<Use> held) {
     held.forEach(use -> use.views--);
     if (closed) {
-      unmapIdle(0);
+      closeIdle(0);
     }
   }
 
@@ -202,7 +193,7 @@ public final class SegmentFolder implements AutoCloseable {
       for (var entry : List.copyOf(uses.entrySet())) {
         Use use = entry.getValue();
         if (use.released) {
-          uses.remove(entry.getKey()).copy.unmap();
+          uses.remove(entry.getKey()).copy.close();
           released.add(entry.getKey());
         }
         use.released = use.views == 0;
@@ -217,8 +208,8 @@ public final class SegmentFolder implements AutoCloseable {
     }
   }
 
-  /** A deleted file keeps its room on the disk for as long as it is mapped. */
-  private void unmapIdle(int sweeps) {
+  /** A deleted file keeps its room on the disk for as long as it is open. */
+  private void closeIdle(int sweeps) {
     uses.entrySet()
         .removeIf(
             entry -> {
@@ -226,7 +217,7 @@ public final class SegmentFolder implements AutoCloseable {
               boolean idle =
                   use.views == 0 && (use.idleSweeps++ >= sweeps || !Files.exists(entry.getKey()));
               if (idle) {
-                use.copy.unmap();
+                use.copy.close();
               }
               return idle;
             });
@@ -238,7 +229,7 @@ public final class SegmentFolder implements AutoCloseable {
       if (!everOpened) {
         return;
       }
-      unmapIdle(SWEEPS_UNTIL_UNMAPPED);
+      closeIdle(SWEEPS_UNTIL_CLOSED);
       wanted = new HashSet<>(uses.keySet());
       wanted.addAll(writing);
     }
@@ -254,6 +245,6 @@ public final class SegmentFolder implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     timer.shutdown();
-    unmapIdle(0);
+    closeIdle(0);
   }
 }

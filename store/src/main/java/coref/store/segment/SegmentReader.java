@@ -2,12 +2,8 @@ package coref.store.segment;
 
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Reads what {@link SegmentWriter} wrote. Thread-safe. Any method may throw {@link
@@ -22,7 +18,7 @@ public final class SegmentReader implements Layer {
   private final List<Table> tables;
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
-  private SegmentReader(Bytes bytes) {
+  SegmentReader(Bytes bytes) {
     this.bytes = bytes;
     ByteReader contents = new ByteReader(contents(bytes));
     cleared = contents.fixed64();
@@ -39,23 +35,21 @@ public final class SegmentReader implements Layer {
     return new SegmentReader(Bytes.wrap(segment));
   }
 
-  static SegmentReader map(Path file, Consumer<ByteBuffer> advice) throws IOException {
-    return new SegmentReader(Bytes.map(file, advice));
-  }
-
   private static byte[] contents(Bytes bytes) {
-    if (bytes.length() < HEADER_BYTES + FOOTER_BYTES || bytes.fixed64(0) != SegmentWriter.MAGIC) {
+    ByteReader head = new ByteReader(bytes.copy(0, HEADER_BYTES));
+    if (head.fixed64() != SegmentWriter.MAGIC) {
       throw new CorruptSegmentException("it does not begin like a segment");
     }
-    int version = bytes.fixed32(Long.BYTES);
+    int version = head.fixed32();
     if (version != SegmentWriter.VERSION) {
       throw new CorruptSegmentException(
           "its version is " + version + "; this build reads " + SegmentWriter.VERSION);
     }
-    long footer = bytes.length() - FOOTER_BYTES;
-    int length = bytes.fixed32(footer);
-    byte[] contents = bytes.copy(footer - length, length);
-    if (length == 0 || Block.crc(contents) != bytes.fixed32(footer + Integer.BYTES)) {
+    long end = bytes.length() - FOOTER_BYTES;
+    ByteReader footer = new ByteReader(bytes.copy(end, FOOTER_BYTES));
+    int length = footer.fixed32();
+    byte[] contents = bytes.copy(end - length, length);
+    if (length == 0 || Block.crc(contents, 0, length) != footer.fixed32()) {
       throw new CorruptSegmentException("its list of tables fails its check");
     }
     return contents;
@@ -88,9 +82,9 @@ public final class SegmentReader implements Layer {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
   }
 
-  /** Frees a mapped file. A read during or after this would crash the JVM. */
-  void unmap() {
+  /** Nobody may be reading, now or later. */
+  void close() {
     tables.forEach(table -> readers[table.id()].close());
-    bytes.unmap();
+    bytes.close();
   }
 }

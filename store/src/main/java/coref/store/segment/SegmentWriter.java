@@ -12,7 +12,7 @@ import java.util.List;
  *
  * <pre>
  * segment  = magic version table* contents contents-length contents-checksum
- * table    = (block check)* padding index filter
+ * table    = (block check)* index filter
  * contents = cleared-tables count header*
  * </pre>
  *
@@ -22,7 +22,7 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final Output out;
   private final boolean compressText;
@@ -65,7 +65,7 @@ public final class SegmentWriter {
     headers.forEach(header -> header.writeTo(contents));
     byte[] bytes = contents.toBytes();
     out.write(bytes);
-    out.next().fixed32(bytes.length).fixed32(Block.crc(bytes));
+    out.next().fixed32(bytes.length).fixed32(Block.crc(bytes, 0, bytes.length));
     return out.finish();
   }
 }

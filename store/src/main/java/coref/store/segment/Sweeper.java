@@ -15,7 +15,7 @@ import java.util.Set;
  *
  * <p>Each process touches the files that it wants at every sweep, and deletes those that it has
  * seen untouched for several. Only a change of the time stamp counts, never its value, so clocks
- * may jump. A mistake costs a fetch at most: a mapped file stays readable when it is deleted.
+ * may jump. A mistake costs a fetch at most: an open file stays readable when it is deleted.
  */
 final class Sweeper {
   static final int SWEEPS_UNTIL_DELETED = 6;

@@ -7,7 +7,7 @@ import coref.model.ByteWriter;
 /**
  * Where one table lies in a segment.
  *
- * @param index the offset of the index, which the filter follows
+ * @param index the offset of the index, which ends with the filter
  * @param dictionary empty unless the blocks are compressed
  */
 record TableHeader(
@@ -15,24 +15,20 @@ record TableHeader(
     long firstKey,
     long lastKey,
     long start,
-    long index,
     int blocks,
-    int filterLines,
+    long index,
+    int indexBytes,
+    int indexChecksum,
     byte[] dictionary) {
-  static final int INDEX_ENTRY_BYTES = 16;
-
-  long filter() {
-    return index + (blocks + 1L) * INDEX_ENTRY_BYTES;
-  }
 
   long bytes() {
-    return filter() + 4L * KeyFilter.LINE_WORDS * filterLines + dictionary.length - start;
+    return index - start + indexBytes + dictionary.length;
   }
 
   void writeTo(ByteWriter out) {
     out.varint(table.id()).string(table.name()).string(table.kind().name());
-    out.varint(firstKey).varint(lastKey).varint(start).varint(index);
-    out.varint(blocks).varint(filterLines).bytes(dictionary);
+    out.varint(firstKey).varint(lastKey).varint(start).varint(blocks);
+    out.varint(index).varint(indexBytes).fixed32(indexChecksum).bytes(dictionary);
   }
 
   static TableHeader readFrom(ByteReader in) {
@@ -42,9 +38,10 @@ record TableHeader(
         in.varint(),
         in.varint(),
         in.varint(),
+        in.count(),
         in.varint(),
         in.count(),
-        in.count(),
+        in.fixed32(),
         in.bytes());
   }
 }

@@ -1,35 +1,40 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdDictDecompress;
+import java.lang.ref.SoftReference;
 
 /**
- * Reads one table of a segment. Thread-safe.
- *
- * <p>Every byte that an answer depends on is checked as it is read, since a mapped file can go bad
- * long after it was opened. Index entry i holds the last key of block i and the offset of its end;
- * entry 0 holds what comes before the first block.
+ * Reads one table of a segment. Thread-safe. Every byte is checked as it is read, since a file can
+ * go bad long after it was opened.
  */
 final class TableReader {
+  /** A scan reads twice as much each time, up to this. */
+  private static final int MOST_READ_AHEAD = 64 << 10;
+
   private final Bytes bytes;
   private final TableHeader header;
-  private final KeyFilter filter;
-  private final double blocksPerKey;
   private final ZstdDictDecompress decompressor;
+
+  /** Loaded at the first read. Soft, so that more segments never need more heap. */
+  private volatile SoftReference<TableIndex> loaded = new SoftReference<>(null);
 
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
     this.header = header;
-    this.filter = new KeyFilter(bytes, header.filter(), header.filterLines());
-    this.blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
     this.decompressor =
         header.dictionary().length == 0 ? null : TextCodec.decompressor(header.dictionary());
   }
 
   byte[] get(long key) {
-    if (key < header.firstKey() || key > header.lastKey() || !filter.mayHold(key)) {
+    if (key < header.firstKey() || key > header.lastKey()) {
       return null;
     }
-    Block block = read(find(key), key);
+    TableIndex index = index();
+    if (!index.mayHold(key)) {
+      return null;
+    }
+    int number = index.find(key);
+    Block block = open(index, number, read(index, number, number), 0);
     while (block.next() && block.key() <= key) {
       if (block.key() == key) {
         return block.row();
@@ -46,11 +51,9 @@ final class TableReader {
     if (first > header.lastKey() || last < header.firstKey()) {
       return 0;
     }
-    long from = first <= header.firstKey() ? header.start() : end(find(first) - 1);
-    long to = last >= header.lastKey() ? header.index() : end(find(last + 1) - 1);
-    requireWholeIndex();
-    double share = (double) (to - from) / (header.index() - header.start());
-    return (long) (header.bytes() * Math.max(0, Math.min(1, share)));
+    long from = first <= header.firstKey() ? header.start() : startOfBlockWith(first);
+    long to = last >= header.lastKey() ? header.index() : startOfBlockWith(last + 1);
+    return (long) (header.bytes() * ((double) (to - from) / (header.index() - header.start())));
   }
 
   void close() {
@@ -59,72 +62,52 @@ final class TableReader {
     }
   }
 
-  /**
-   * The block that would hold the key. Keys are mostly uniform, so a guess in proportion lands near
-   * it; doubling steps from there keep the cost logarithmic where they are not.
-   */
-  private int find(long key) {
-    int blocks = header.blocks();
-    int guess = Math.min(blocks, 1 + (int) ((key - header.firstKey()) * blocksPerKey));
-    int below = guess - 1;
-    int above = guess;
-    for (int step = 1; below > 0 && lastKey(below) >= key; step *= 2) {
-      above = below;
-      below = Math.max(0, below - step);
-    }
-    for (int step = 1; above < blocks && lastKey(above) < key; step *= 2) {
-      below = above;
-      above = Math.min(blocks, above + step);
-    }
-    while (above - below > 1) {
-      int middle = (below + above) >>> 1;
-      if (lastKey(middle) < key) {
-        below = middle;
-      } else {
-        above = middle;
-      }
-    }
-    return above;
+  private long startOfBlockWith(long key) {
+    TableIndex index = index();
+    return index.end(index.find(key) - 1);
   }
 
-  /** Reads a block, and makes sure that it is the one for the key. */
-  private Block read(int block, long key) {
-    long before = lastKey(block - 1);
-    long last = lastKey(block);
-    long start = end(block - 1);
-    long end = end(block);
-    if (key > before && key <= last && start < end && end <= header.index()) {
-      byte[] stored = bytes.copy(start, end - start - Integer.BYTES);
-      if (Block.check(stored, start, before, last) == bytes.fixed32(end - Integer.BYTES)) {
-        return new Block(
-            decompressor == null ? stored : TextCodec.decompress(stored, decompressor), before);
-      }
+  private TableIndex index() {
+    TableIndex index = loaded.get();
+    if (index == null) {
+      index = new TableIndex(bytes, header);
+      loaded = new SoftReference<>(index);
     }
-    throw new CorruptSegmentException(
-        "block " + block + " of " + header.table().name() + " fails its check");
+    return index;
   }
 
-  /**
-   * A search of the index may touch a page that was cut off the file and still end well, and leave
-   * the JVM's error to strike somewhere else. The filter lies behind the index, and checks itself.
-   */
-  private void requireWholeIndex() {
-    var unused = filter.mayHold(0);
+  private byte[] read(TableIndex index, int firstBlock, int lastBlock) {
+    long start = index.end(firstBlock - 1);
+    return bytes.copy(start, (int) (index.end(lastBlock) - start));
   }
 
-  private long lastKey(int block) {
-    return bytes.fixed64(header.index() + (long) block * TableHeader.INDEX_ENTRY_BYTES);
-  }
-
-  private long end(int block) {
-    return bytes.fixed64(header.index() + (long) block * TableHeader.INDEX_ENTRY_BYTES + 8);
+  /** Checks the block that was read into {@code stored}, from this offset on. */
+  private Block open(TableIndex index, int number, byte[] stored, int from) {
+    int to = from + (int) (index.end(number) - index.end(number - 1)) - Integer.BYTES;
+    if (!Block.isIntact(stored, from, to)) {
+      throw new CorruptSegmentException(
+          "block " + number + " of " + header.table().name() + " fails its check");
+    }
+    long before = index.lastKey(number - 1);
+    if (decompressor == null) {
+      return new Block(stored, from, to, before);
+    }
+    byte[] plain = TextCodec.decompress(stored, from, to, decompressor);
+    return new Block(plain, 0, plain.length, before);
   }
 
   private final class Cursor implements RowCursor {
     private final long first;
     private final long last;
+    private TableIndex index;
+    private int finalBlock;
     private int number;
     private Block block;
+
+    /** Some blocks as they are stored, and their offset in the file. */
+    private byte[] ahead = {};
+
+    private long aheadStart;
 
     Cursor(long first, long last) {
       this.first = first;
@@ -137,19 +120,34 @@ final class TableReader {
         if (first > last) {
           return false;
         }
-        number = find(first);
-        requireWholeIndex();
-        block = read(number, first);
+        index = index();
+        finalBlock = index.find(last);
+        enter(index.find(first));
       } else if (block.key() >= last) {
         return false;
       }
       do {
         if (!block.next()) {
-          block = read(++number, block.key() + 1);
+          enter(number + 1);
           block.next();
         }
       } while (block.key() < first);
       return block.key() <= last;
+    }
+
+    private void enter(int next) {
+      long start = index.end(next - 1);
+      if (start >= aheadStart + ahead.length) {
+        long limit = start + Math.min(MOST_READ_AHEAD, 2L * ahead.length);
+        int upTo = next;
+        while (upTo < finalBlock && index.end(upTo + 1) <= limit) {
+          upTo++;
+        }
+        ahead = read(index, next, upTo);
+        aheadStart = start;
+      }
+      block = open(index, next, ahead, (int) (start - aheadStart));
+      number = next;
     }
 
     @Override

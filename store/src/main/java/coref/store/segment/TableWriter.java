@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Writes one table of a segment: its blocks, then their index, then the filter. */
 final class TableWriter implements AutoCloseable {
-  private static final int PLAIN_BLOCK_BYTES = 512;
+  private static final int PLAIN_BLOCK_BYTES = 1024;
   private static final int COMPRESSED_BLOCK_BYTES = 2048;
 
   /** A full block, and its last key. */
@@ -21,13 +21,14 @@ final class TableWriter implements AutoCloseable {
   private final boolean compressed;
   private final long start;
   private final LongArrayList keys = new LongArrayList();
-  private final LongArrayList index = new LongArrayList();
+  private final ByteWriter index = new ByteWriter();
   private final ByteWriter block = new ByteWriter();
 
   /** The first blocks of a compressed table wait here until there are enough for a dictionary. */
   private final List<Sealed> waiting = new ArrayList<>();
 
   private long waitingBytes;
+  private int blocks;
   private byte[] dictionary = new byte[0];
   private ZstdCompressCtx compressor;
   private long last;
@@ -42,8 +43,6 @@ final class TableWriter implements AutoCloseable {
   void add(long key, byte[] row) throws IOException {
     if (keys.isEmpty()) {
       last = key - 1;
-      index.add(last);
-      index.add(start);
     }
     if (key < 0 || key <= last) {
       throw new IllegalArgumentException(
@@ -72,23 +71,22 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
-    out.align(TableHeader.INDEX_ENTRY_BYTES);
+    for (int word : KeyFilter.build(keys)) {
+      index.fixed32(word);
+    }
+    byte[] bytes = index.toBytes();
     long indexStart = out.position();
-    for (int i = 0; i < index.size(); i++) {
-      out.next().fixed64(index.getLong(i));
-    }
-    int[] filter = KeyFilter.build(keys);
-    for (int word : filter) {
-      out.next().fixed32(word);
-    }
+    out.write(bytes);
+    int checksum = Block.crc(bytes, 0, bytes.length);
     return new TableHeader(
         table,
         keys.getLong(0),
         last,
         start,
+        blocks,
         indexStart,
-        index.size() / 2 - 1,
-        filter.length / KeyFilter.LINE_WORDS,
+        bytes.length,
+        checksum,
         dictionary);
   }
 
@@ -111,11 +109,10 @@ final class TableWriter implements AutoCloseable {
     }
     for (Sealed sealed : waiting) {
       byte[] stored = compressed ? compressor.compress(sealed.bytes) : sealed.bytes;
-      int check = Block.check(stored, out.position(), index.getLong(index.size() - 2), sealed.last);
       out.write(stored);
-      out.next().fixed32(check);
-      index.add(sealed.last);
-      index.add(out.position());
+      out.next().fixed32(Block.crc(stored, 0, stored.length));
+      index.fixed64(sealed.last).fixed32(stored.length + Integer.BYTES);
+      blocks++;
     }
     waiting.clear();
     waitingBytes = 0;

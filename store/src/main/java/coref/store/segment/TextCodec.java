@@ -74,13 +74,15 @@ final class TextCodec {
     return new ZstdDictDecompress(Zstd.decompress(dictionary));
   }
 
-  static byte[] decompress(byte[] stored, ZstdDictDecompress dictionary) {
+  static byte[] decompress(byte[] stored, int start, int end, ZstdDictDecompress dictionary) {
     ZstdDecompressCtx idle = IDLE.poll();
     ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx() : idle;
     try {
-      return context
+      byte[] plain = new byte[(int) Zstd.getFrameContentSize(stored, start, end - start)];
+      context
           .loadDict(dictionary)
-          .decompress(stored, (int) Zstd.getFrameContentSize(stored));
+          .decompressByteArray(plain, 0, plain.length, stored, start, end - start);
+      return plain;
     } finally {
       IDLE.add(context);
     }

@@ -71,7 +71,7 @@ final class SegmentBench {
         writer.write(table, SegmentTest.cursor(rows));
         writer.finish();
       }
-      readers.add(SegmentReader.map(file, mapping -> {}));
+      readers.add(new SegmentReader(new FileBytes(file)));
     }
     LayerStack stack = new LayerStack(readers);
     return key -> stack.get(table, key);

@@ -140,7 +140,7 @@ final class SegmentFolderTest {
   }
 
   @Test
-  void anEstimateOfSizeNoticesAFileThatIsCutShort() throws IOException {
+  void anEstimateOfSizeOutlastsAFileThatIsCutShort() throws IOException {
     try (ShardView view = folder.open(stack)) {
       Layer layer = view.layers().get(0);
       long bytes = estimates(layer, 8);
@@ -148,18 +148,31 @@ final class SegmentFolderTest {
         var unused = estimates(layer, 1_000_000);
         Files.write(file, new byte[10]);
         assertThat(estimates(layer, 8)).isEqualTo(bytes);
+        requireEveryRow(view);
         assertThat(blobs.fetches).hasValue(cuts);
       }
     }
   }
 
-  /** A hot loop, since the JVM reports a missing page late only in compiled code. */
+  /** A hot loop, since compiled code may meet a fault differently. */
   private static long estimates(Layer layer, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += layer.bytes(PACKED.id(), 1000 + i % 8, 4000);
     }
     return sum;
+  }
+
+  @Test
+  void anInterruptedReaderSpoilsNothingForOthers() throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      Files.delete(file);
+      Thread.currentThread().interrupt();
+      assertThat(view.get(PACKED, 7)).containsExactly(7);
+      assertThat(Thread.interrupted()).isTrue();
+      requireEveryRow(view);
+    }
+    assertThat(blobs.fetches).hasValue(0);
   }
 
   @Test

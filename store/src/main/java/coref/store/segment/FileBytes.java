@@ -1,0 +1,123 @@
+package coref.store.segment;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+
+/**
+ * An open file, read by position. It stays readable when it is deleted.
+ *
+ * <p>It is not mapped, because the JVM reports a mapped page that cannot be read as an error at
+ * some later point of the thread, where nobody can know what failed. Nor is it a {@link
+ * java.nio.channels.FileChannel}, which one interrupted reader would close for all. An asynchronous
+ * channel ignores interrupts, and this one runs each read on the thread that asks.
+ */
+final class FileBytes implements Bytes {
+  /** Each thread keeps a native buffer as large as its largest read. */
+  private static final int MOST_AT_ONCE = 64 << 10;
+
+  private static final ExecutorService CALLER = new Caller();
+
+  private final AsynchronousFileChannel channel;
+  private final long length;
+
+  FileBytes(Path file) throws IOException {
+    channel = AsynchronousFileChannel.open(file, Set.of(StandardOpenOption.READ), CALLER);
+    length = channel.size();
+  }
+
+  @Override
+  public long length() {
+    return length;
+  }
+
+  @Override
+  public byte[] copy(long from, int count) {
+    requireWithin(from, count);
+    byte[] copy = new byte[count];
+    fill(copy, count, from);
+    return copy;
+  }
+
+  /** Of the whole file. */
+  int checksum() {
+    CRC32C crc = new CRC32C();
+    byte[] buffer = new byte[MOST_AT_ONCE];
+    for (long from = 0; from < length; from += buffer.length) {
+      int count = (int) Math.min(buffer.length, length - from);
+      fill(buffer, count, from);
+      crc.update(buffer, 0, count);
+    }
+    return (int) crc.getValue();
+  }
+
+  private void fill(byte[] target, int count, long from) {
+    for (int done = 0; done < count; ) {
+      done +=
+          read(ByteBuffer.wrap(target, done, Math.min(count - done, MOST_AT_ONCE)), from + done);
+    }
+  }
+
+  private int read(ByteBuffer target, long from) {
+    try {
+      int read = channel.read(target, from).get();
+      if (read < 0) {
+        throw new CorruptSegmentException("it was cut short, before " + from);
+      }
+      return read;
+    } catch (ExecutionException e) {
+      throw new CorruptSegmentException("it cannot be read at " + from + ": " + e.getCause());
+    } catch (InterruptedException e) {
+      throw new AssertionError("the read had ended, so there was nothing to wait for", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      // Nothing was written, so nothing is lost.
+    }
+  }
+
+  /** Runs each task at once, on the thread that submits it. */
+  private static final class Caller extends AbstractExecutorService {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void shutdown() {}
+
+    @Override
+    public List<Runnable> shutdownNow() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isShutdown() {
+      return false;
+    }
+
+    @Override
+    public boolean isTerminated() {
+      return false;
+    }
+
+    @Override
+    public boolean awaitTermination(long timeout, TimeUnit unit) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package coref.store.segment;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * A table's index and filter, in the heap: about 3% of its size. Blocks are numbered from 1. Entry
+ * i holds the last key of block i and the offset of its end; entry 0 holds what comes before the
+ * first block.
+ */
+final class TableIndex {
+  private final long[] lastKeys;
+  private final long[] ends;
+  private final int[] filter;
+  private final double blocksPerKey;
+
+  TableIndex(Bytes bytes, TableHeader header) {
+    byte[] stored = bytes.copy(header.index(), header.indexBytes());
+    if (Block.crc(stored, 0, stored.length) != header.indexChecksum()) {
+      throw new CorruptSegmentException(
+          "the index of " + header.table().name() + " fails its check");
+    }
+    ByteBuffer in = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
+    lastKeys = new long[header.blocks() + 1];
+    ends = new long[header.blocks() + 1];
+    lastKeys[0] = header.firstKey() - 1;
+    ends[0] = header.start();
+    for (int block = 1; block <= header.blocks(); block++) {
+      lastKeys[block] = in.getLong();
+      ends[block] = ends[block - 1] + in.getInt();
+    }
+    filter = new int[in.remaining() / Integer.BYTES];
+    in.asIntBuffer().get(filter);
+    blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
+  }
+
+  boolean mayHold(long key) {
+    return KeyFilter.mayHold(filter, key);
+  }
+
+  long lastKey(int block) {
+    return lastKeys[block];
+  }
+
+  long end(int block) {
+    return ends[block];
+  }
+
+  /**
+   * The block that would hold a key of the table's range. Keys are mostly uniform, so a guess in
+   * proportion lands near it; doubling steps from there keep the cost logarithmic where they are
+   * not.
+   */
+  int find(long key) {
+    int blocks = lastKeys.length - 1;
+    int guess = Math.min(blocks, 1 + (int) ((key - (lastKeys[0] + 1)) * blocksPerKey));
+    int below = guess - 1;
+    int above = guess;
+    for (int step = 1; below > 0 && lastKeys[below] >= key; step *= 2) {
+      above = below;
+      below = Math.max(0, below - step);
+    }
+    for (int step = 1; above < blocks && lastKeys[above] < key; step *= 2) {
+      below = above;
+      above = Math.min(blocks, above + step);
+    }
+    while (above - below > 1) {
+      int middle = (below + above) >>> 1;
+      if (lastKeys[middle] < key) {
+        below = middle;
+      } else {
+        above = middle;
+      }
+    }
+    return above;
+  }
+}
