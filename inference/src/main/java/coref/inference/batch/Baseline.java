@@ -32,7 +32,13 @@ public enum Baseline {
 
   /** One round an epoch, so that there is a whole assignment to look at after each. */
   public Settings settings(long seed) {
-    return new Settings(seed, tactics, placement, 1, Settings.STANDARD.sliceMentions());
+    return new Settings(
+        seed,
+        tactics,
+        placement,
+        1,
+        Settings.STANDARD.sliceMentions(),
+        Settings.STANDARD.mostBytes());
   }
 
   public int shards(int available) {

@@ -9,6 +9,7 @@ import coref.inference.rows.Members;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -38,7 +39,8 @@ public final class Resolver implements AutoCloseable {
   /** With a null model, one is fitted. The answer does not depend on the threads. */
   public Resolver(int shards, int threads, Settings settings, Model model) {
     workers = new LocalWorkers(shards, threads);
-    distributor = new Distributor(models, settings, model);
+    // All rows share one heap here, so taking a source in shares would save nothing.
+    distributor = new Distributor(models, settings.withMostBytes(Long.MAX_VALUE / 4), model);
   }
 
   /** Tells the observer of each stage as it begins. */
@@ -83,7 +85,9 @@ public final class Resolver implements AutoCloseable {
             return workers.run(interceptor.apply(stage));
           }
         };
-    Distributor.Outcome outcome = distributor.advance(observed, resolution, source, refit);
+    Pipeline pipeline = new Pipeline(observed);
+    Distributor.Outcome outcome = distributor.advance(pipeline, resolution, source, refit);
+    pipeline.flush();
     workers.endEpoch();
     totals.add(outcome.totals());
     rounds.addAll(outcome.rounds());

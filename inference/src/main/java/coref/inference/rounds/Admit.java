@@ -9,6 +9,7 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
 import coref.model.ByteReader;
 import coref.model.Hashes;
 import coref.model.Mention;
@@ -24,8 +25,11 @@ import java.util.function.Predicate;
  * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
  * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
  * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
+ *
+ * @param mostBytes how much stored text may be replaced, and so be held in memory. A short revision
+ *     can replace a long body, so the size of the cut does not bound this
  */
-record Admit(int generation) implements Stage {
+record Admit(int generation, long mostBytes) implements Stage {
   /** A body with what ranks it. */
   private record Ranked(String id, long revision, byte[] json, byte[] body) {
     static final Comparator<Ranked> WINNER_FIRST =
@@ -44,7 +48,23 @@ record Admit(int generation) implements Stage {
     Lookup lookup = new Lookup(shard, Tables.of(generation));
     Groups<byte[]> bodies = new Groups<>();
     mail.receive(Channels.MENTIONS, in -> bodies.add(in.fixed64(), in.bytes()));
-    bodies.drain((key, group) -> admitAll(key, group, shard, lookup, tally));
+    bodies.drain(
+        (key, group) -> {
+          if (tally.get(Counts.REPLACED_BYTES) > mostBytes) {
+            tally.add(Counts.LEFT_OUT, 1);
+          } else {
+            admitAll(key, group, shard, lookup, tally);
+          }
+        });
+  }
+
+  /** Runs the stage, and whatever follows it in the same task. */
+  static Tally runOn(Workers workers, Stage admitting) {
+    Tally tally = workers.run(admitting);
+    if (tally.get(Counts.LEFT_OUT) > 0) {
+      throw new OverflowException("revisions replace more text than a shard can hold at once");
+    }
+    return tally;
   }
 
   /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
@@ -89,6 +109,7 @@ record Admit(int generation) implements Stage {
       if (replaces) {
         shard.put(Tables.MENTIONS, handle, body);
         tally.add(Counts.COMPANIES, companies(body) - companies(stored));
+        tally.add(Counts.REPLACED_BYTES, stored.length);
         if (shard.get(Tables.CHANGES, handle) == null) {
           shard.put(Tables.CHANGES, handle, new Change(lookup.assignment(handle), held).toRow());
           tally.add(Counts.REVISED, 1);

@@ -39,6 +39,8 @@ public final class Counts {
   /** Large entities with an edge that the round did not follow. */
   static final String LARGE_WAITING = "large_waiting";
 
+  static final String REPLACED_BYTES = "replaced_bytes";
+  static final String LEFT_OUT = "left_out";
   static final String RESTLESS = "restless";
   static final String PAGES_MOVED = "pages_moved";
 

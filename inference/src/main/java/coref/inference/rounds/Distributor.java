@@ -4,8 +4,9 @@ import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
+import coref.inference.stage.Pipeline;
+import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.inference.stage.Workers;
 import coref.model.Model;
 import java.util.List;
 
@@ -28,28 +29,36 @@ public final class Distributor {
   }
 
   /**
-   * Takes up the source's mentions and any work left over. Afterwards every mention is assigned, no
-   * messages are under way, and {@link Tables#CHANGES} says what became different.
+   * Takes up the source's mentions and any work left over. Once the stages that it leaves deferred
+   * have run, every mention is assigned, and {@link Tables#CHANGES} says what became different.
    *
    * @param refit whether to begin a refit although the corpus has not outgrown its model
+   * @throws OverflowException if the source has to be taken in shares
    */
-  public Outcome advance(Workers workers, Resolution previous, Source source, boolean refit) {
-    workers.run(new Read(source));
-    Tally totals = workers.run(new Admit(previous.generation()));
+  public Outcome advance(Pipeline workers, Resolution previous, Source source, boolean refit) {
+    long read = new Read(source, settings.mostBytes()).runOn(workers);
     long epoch = previous.epoch() + 1;
+    State state =
+        new State(previous.model(), previous.generation(), previous.score(), previous.refit());
+    Stage admit = new Admit(previous.generation(), settings.mostBytes());
+    // If the model is sure to stay, mentions are summarized in the task that admits them.
+    boolean stays =
+        previous.model() != null && !Refitting.isCheap(previous, previous.mentions() + read);
+    Tally totals =
+        Admit.runOn(workers, stays ? admit.then(new Dispatch(context(epoch, state))) : admit);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
     if (mentions == 0) {
       return new Outcome(previous, totals, List.of());
     }
-
     Size size = new Size(mentions, previous.companies() + totals.get(Counts.COMPANIES));
-    State state =
-        given == null
-            ? refitting.beforeSearch(workers, previous, size, refit)
-            : new State(refitting.save(given, size), previous.generation(), previous.score(), null);
-    Context context =
-        new Context(epoch, 0, settings, models, state.model().address(), state.generation(), false);
-    List<Tally> rounds = Rounds.search(workers, context, state.review());
+    if (!stays) {
+      state =
+          given == null
+              ? refitting.beforeSearch(workers, previous, state, size, refit)
+              : new State(refitting.save(given, size), state.generation(), state.score(), null);
+      workers.run(new Dispatch(context(epoch, state)));
+    }
+    List<Tally> rounds = Rounds.search(workers, context(epoch, state), state.review());
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());
@@ -72,5 +81,10 @@ public final class Distributor {
             restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
             size.companies());
     return new Outcome(resolution, totals, rounds);
+  }
+
+  private Context context(long epoch, State state) {
+    return new Context(
+        epoch, 0, settings, models, state.model().address(), state.generation(), false);
   }
 }

@@ -15,7 +15,7 @@ import coref.model.ByteWriter;
 record Finish(Context context, boolean carry) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Outcomes.apply(context, shard, mail, tally);
+    Outcomes.apply(context, shard, mail);
     if (carry) {
       Pair.receive(mail)
           .drain(

@@ -56,7 +56,7 @@ record Offer(Context context) implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Outcomes.apply(context, shard, mail, tally);
+    Outcomes.apply(context, shard, mail);
     Table entities = context.tables().entities();
     Pair.receive(mail)
         .drain(

@@ -7,7 +7,6 @@ import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
-import coref.inference.stage.Tally;
 import coref.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -41,10 +40,10 @@ final class Outcomes {
     mail.send(Channels.PAGE_MOVES, page).fixed64(page).fixed64(entity);
   }
 
-  static void apply(Context context, Shard shard, Mail mail, Tally tally) {
+  static void apply(Context context, Shard shard, Mail mail) {
     Lookup lookup = new Lookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, mail);
-    applyPages(lookup, shard, mail, tally);
+    applyPages(lookup, shard, mail);
     Groups<byte[]> assignments = new Groups<>();
     mail.receive(Channels.ASSIGNMENTS, in -> assignments.add(in.fixed64(), in.bytes()));
     assignments.drain(
@@ -75,7 +74,7 @@ final class Outcomes {
         });
   }
 
-  private static void applyPages(Lookup lookup, Shard shard, Mail mail, Tally tally) {
+  private static void applyPages(Lookup lookup, Shard shard, Mail mail) {
     Groups<Long> removals = new Groups<>();
     mail.receive(Channels.PAGE_REMOVALS, in -> removals.add(in.fixed64(), in.fixed64()));
     removals.drain(
@@ -96,7 +95,6 @@ final class Outcomes {
           for (long handle : lookup.page(page)) {
             assign(handle, assignment, mail);
           }
-          tally.add(Counts.PAGES_MOVED, 1);
         });
   }
 }

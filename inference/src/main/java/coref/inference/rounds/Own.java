@@ -23,7 +23,7 @@ record Own(Context context) implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Outcomes.apply(context, shard, mail, tally);
+    Outcomes.apply(context, shard, mail);
     Owner owner = new Owner(context, shard, mail);
     Visit.receive(mail).drain((host, visits) -> sample(host, visits, owner, tally));
     owner.report(tally);

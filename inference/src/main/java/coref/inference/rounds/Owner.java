@@ -36,6 +36,7 @@ final class Owner {
   private final LongSet minted = new LongOpenHashSet();
   private long gain;
   private long entitiesMade;
+  private long pagesMoved;
 
   /**
    * Entities that are sampled together.
@@ -109,6 +110,7 @@ final class Owner {
   void report(Tally tally) {
     tally.add(Counts.GAIN, gain);
     tally.add(Counts.ENTITIES, entitiesMade);
+    tally.add(Counts.PAGES_MOVED, pagesMoved);
     Counts.add(effort, tally);
   }
 
@@ -155,6 +157,7 @@ final class Owner {
   private void assign(Part part, long entity) {
     if (part.isSealed()) {
       part.pages().forEach(page -> Outcomes.movePage(page.id(), entity, mail));
+      pagesMoved += part.pages().size();
     } else {
       Outcomes.assign(part.handle(), new Assignment(entity, Ids.NONE), mail);
     }

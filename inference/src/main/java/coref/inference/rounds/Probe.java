@@ -17,8 +17,10 @@ import java.util.List;
  * <p>A probe makes a bounded number of pairs however many hold its key: with all of a small block,
  * with the largest and a few others of a crowded one, and in a hot one only with very large
  * entities.
+ *
+ * @param pairing whether a round may follow
  */
-record Probe(Context context) implements Stage {
+record Probe(Context context, boolean pairing) implements Stage {
   private static final int HOT = 512;
   private static final int LARGEST = 2;
   private static final int OTHERS = 4;
@@ -26,7 +28,7 @@ record Probe(Context context) implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Outcomes.apply(context, shard, mail, tally);
+    Outcomes.apply(context, shard, mail);
     Table keys = context.tables().keys();
     long[] pairs = {0};
     Postings.receive(mail)
@@ -40,7 +42,7 @@ record Probe(Context context) implements Stage {
               } else if (!Arrays.equals(row, stored)) {
                 shard.put(keys, key, row);
               }
-              for (int i = 0; i < block.listed().size(); i++) {
+              for (int i = 0; pairing && i < block.listed().size(); i++) {
                 pairs[0] +=
                     block.listed().get(i).probes(block.holders()) ? pair(key, block, i, mail) : 0;
               }

@@ -3,22 +3,57 @@ package coref.inference.rounds;
 import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
 import coref.model.ByteWriter;
+import java.util.Arrays;
 
-/** Sends each mention of the source to the shard of its id. */
-record Read(Source source) implements Stage {
+/**
+ * Sends each mention of the source to the shard of its id. Distinct ids spread evenly, so a shard
+ * that is sent far more than its share is noticed here, before it has to fetch it all.
+ */
+record Read(Source source, long mostBytes) implements Stage {
+  private static final String READ = "read";
+  private static final String EXCESS = "excess for shard ";
+
+  /** Runs the stage, and returns how many mentions are on their way. */
+  long runOn(Workers workers) {
+    Tally tally = workers.run(this);
+    tally
+        .sums()
+        .forEach(
+            (name, bytes) -> {
+              if (name.startsWith(EXCESS) && bytes > mostBytes && tally.get(READ) > 1) {
+                throw new OverflowException(bytes + " bytes of mentions are in " + name);
+              }
+            });
+    return tally.get(READ);
+  }
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
+    Sharding sharding = shard.sharding();
     ByteWriter body = new ByteWriter();
+    long[] bytesTo = new long[sharding.shards()];
+    long[] read = {0};
     source.read(
         shard.index(),
-        shard.sharding().shards(),
+        sharding.shards(),
         mention -> {
           long key = Lookup.keyOf(mention.id());
           mention.writeTo(body.clear());
           mail.send(Channels.MENTIONS, key).fixed64(key).bytes(body.toBytes());
+          bytesTo[sharding.shardOf(key)] += body.size();
+          read[0]++;
         });
+    tally.add(READ, read[0]);
+    long fair = (Arrays.stream(bytesTo).sum() + mostBytes / 2) / sharding.shards();
+    for (int to = 0; to < bytesTo.length; to++) {
+      if (bytesTo[to] > 2 * fair) {
+        tally.add(EXCESS + to, bytesTo[to] - fair);
+      }
+    }
   }
 }

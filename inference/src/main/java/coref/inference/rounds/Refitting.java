@@ -85,15 +85,19 @@ final class Refitting {
     return new Fitted(model.version(), models.save(model), model.corpusSize(), size.companies);
   }
 
+  /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */
+  static boolean isCheap(Resolution previous, long mentions) {
+    return previous.mentions() <= Math.max(TINY, mentions / 2);
+  }
+
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
-  State beforeSearch(Workers workers, Resolution previous, Size size, boolean requested) {
-    State state =
-        new State(previous.model(), previous.generation(), previous.score(), previous.refit());
+  State beforeSearch(
+      Workers workers, Resolution previous, State state, Size size, boolean requested) {
     if (state.model == null) {
       return new State(save(Fitting.fit(Fitting.survey(workers)), size), 0, 0, null);
     }
-    boolean cheap = previous.mentions() <= Math.max(TINY, size.mentions / 2);
-    if (!cheap || !(requested || isOutgrown(state.model, previous, size))) {
+    if (!isCheap(previous, size.mentions)
+        || !(requested || isOutgrown(state.model, previous, size))) {
       return state;
     }
     fitting = null;
@@ -158,7 +162,7 @@ final class Refitting {
     Context context = new Context(epoch, 0, settings, models, refit.model().address(), other, true);
     workers.run(new Mirror(context, refit.slice(), dispatched));
     long score = refit.score() + workers.run(new Rebuild(context)).get(Counts.GAIN);
-    workers.run(new Probe(context));
+    workers.run(new Probe(context, false));
     Slice next = refit.slice().next();
     if (next != null) {
       return state.with(new Refit(Phase.RESCORING, refit.model(), next, score));

@@ -1,9 +1,9 @@
 package coref.inference.rounds;
 
 import coref.inference.rows.Resolution.Slice;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.inference.stage.Workers;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,20 +15,19 @@ final class Rounds {
   /** Another round follows one that made this share of the epoch's gain. It makes a tenth of it. */
   private static final double WORTHWHILE_SHARE = 2e-3;
 
-  private final Workers workers;
+  private final Pipeline workers;
   private final List<Tally> rounds = new ArrayList<>();
   private Context context;
 
-  private Rounds(Workers workers, Context context) {
+  private Rounds(Pipeline workers, Context context) {
     this.workers = workers;
     this.context = context;
   }
 
   /** Returns the tally of the first sampling, and of each round after it. */
-  static List<Tally> search(Workers workers, Context context, Slice review) {
+  static List<Tally> search(Pipeline workers, Context context, Slice review) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Tally());
-    search.run(new Dispatch(context));
     search.run(new Gather(context, review));
     if (context.settings().placement() == Settings.Placement.EDGES) {
       search.followEdges();
@@ -40,11 +39,15 @@ final class Rounds {
 
   private void followEdges() {
     while (true) {
-      Tally probed = run(new Probe(context));
-      boolean worthwhile = probed.get(Counts.PAIRS) > 0 && isWorthwhile();
-      if (!worthwhile || context.round() == context.settings().rounds()) {
-        if (worthwhile || probed.get(Counts.PAGES_MOVED) > 0) {
-          run(new Finish(context, worthwhile));
+      if (!isWorthwhile()) {
+        end();
+        return;
+      }
+      Tally probed = run(new Probe(context, true));
+      boolean paired = probed.get(Counts.PAIRS) > 0;
+      if (!paired || context.round() == context.settings().rounds()) {
+        if (paired || current().get(Counts.PAGES_MOVED) > 0) {
+          run(new Finish(context, paired));
         }
         return;
       }
@@ -55,6 +58,16 @@ final class Rounds {
       }
       run(new Place(context));
       run(new Own(context));
+    }
+  }
+
+  /** Applies the last outcomes, and looks for no more pairs. */
+  private void end() {
+    if (current().get(Counts.PAGES_MOVED) > 0) {
+      run(new Probe(context, false));
+      workers.defer(new Finish(context, false));
+    } else {
+      workers.defer(new Probe(context, false));
     }
   }
 

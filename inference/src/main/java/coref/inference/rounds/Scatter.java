@@ -10,7 +10,7 @@ import coref.inference.stage.Tally;
 record Scatter(Context context) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Outcomes.apply(context, shard, mail, tally);
+    Outcomes.apply(context, shard, mail);
     shard.scan(
         context.tables().entities(),
         (entity, row) -> {

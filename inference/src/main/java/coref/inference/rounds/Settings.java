@@ -8,13 +8,15 @@ import java.io.Serializable;
  *
  * @param rounds the most rounds in one epoch; what is left then is carried to the next
  * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
+ * @param mostBytes how much text a shard may take in beyond its share; see {@link
+ *     OverflowException}
  */
 public record Settings(
-    long seed, Tactics tactics, Placement placement, int rounds, long sliceMentions)
+    long seed, Tactics tactics, Placement placement, int rounds, long sliceMentions, long mostBytes)
     implements Serializable {
 
   public static final Settings STANDARD =
-      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 200_000);
+      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 200_000, 64 << 20);
 
   /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
   public enum Placement {
@@ -27,10 +29,14 @@ public record Settings(
   }
 
   public Settings withSliceMentions(long sliceMentions) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
+  }
+
+  public Settings withMostBytes(long mostBytes) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
   }
 
   public Settings withSeed(long seed) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
   }
 }

@@ -13,4 +13,23 @@ public interface Stage extends Serializable {
   default String name() {
     return getClass().getSimpleName();
   }
+
+  /** This stage and then another, with no exchange between them. */
+  default Stage then(Stage next) {
+    return new Both(this, next);
+  }
+
+  /** Two stages in one task. Both read the same messages, and add to the same. */
+  record Both(Stage first, Stage second) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      first.run(shard, mail, tally);
+      second.run(shard, mail, tally);
+    }
+
+    @Override
+    public String name() {
+      return first.name() + "+" + second.name();
+    }
+  }
 }

@@ -12,6 +12,7 @@ import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.sampler.Tactics;
 import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -42,7 +43,7 @@ final class DistributorTest {
   @Test
   void everyEpochIsWholeAndExactThroughRevisionsAndASlicedRefit() {
     // Two rounds an epoch leave work to carry over, and small slices make a refit last.
-    Settings settings = new Settings(seed, Tactics.STANDARD, Placement.EDGES, 2, 700);
+    Settings settings = new Settings(seed, Tactics.STANDARD, Placement.EDGES, 2, 700, 0);
     try (Resolver resolver = new Resolver(5, 2, settings, null)) {
       resolver.advance(send(people.mentions("base", 11_000, 2500)), false);
       String firstModel = resolver.resolution().model().version();
@@ -90,9 +91,11 @@ final class DistributorTest {
         new Distributor(new Cramped(new MemoryModels()), Settings.STANDARD, null);
     try (LocalWorkers workers = new LocalWorkers(2, 2)) {
       Source base = send(people.mentions("base", 11_000, 2500));
-      Resolution first = distributor.advance(workers, Resolution.EMPTY, base, false).resolution();
+      Resolution first =
+          distributor.advance(new Pipeline(workers), Resolution.EMPTY, base, false).resolution();
       workers.endEpoch();
-      Resolution next = distributor.advance(workers, first, source(List.of()), true).resolution();
+      Resolution next =
+          distributor.advance(new Pipeline(workers), first, source(List.of()), true).resolution();
       assertThat(next.model()).isEqualTo(first.model());
       assertThat(next.settled()).isTrue();
     }
@@ -145,7 +148,7 @@ final class DistributorTest {
   @Test
   void aThousandShardsReachTheScoreOfOneWorkerThatOwnsEverything() {
     Source source = send(people.mentions("m", 4000, 900));
-    Settings together = new Settings(0, Tactics.STANDARD, Placement.RANDOM, 0, 1);
+    Settings together = new Settings(0, Tactics.STANDARD, Placement.RANDOM, 0, 1, 0);
     try (Resolver one = new Resolver(1, 1, together, MODEL);
         Resolver many = new Resolver(1000, 2, Settings.STANDARD, MODEL)) {
       assertThat(many.resolve(source).score())
@@ -180,9 +183,13 @@ final class DistributorTest {
                   });
             }
           };
-      Settings settings = new Settings(seed, Tactics.STANDARD, placement, 4, 1);
+      Settings settings = new Settings(seed, Tactics.STANDARD, placement, 4, 1, Integer.MAX_VALUE);
       new Distributor(new MemoryModels(), settings, MODEL)
-          .advance(watched, Resolution.EMPTY, source(people.mentions("m", 3000, 500)), false);
+          .advance(
+              new Pipeline(watched),
+              Resolution.EMPTY,
+              source(people.mentions("m", 3000, 500)),
+              false);
     }
     assertThat(visits.get()).isGreaterThan(100);
   }

@@ -4,11 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.inference.rounds.Distributor;
 import coref.inference.rounds.Models;
+import coref.inference.rounds.OverflowException;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Tally;
-import coref.inference.stage.Workers;
 import coref.store.Cut;
 import coref.store.EpochReport;
 import coref.store.Manifest;
@@ -16,14 +17,22 @@ import coref.store.Segment;
 import coref.store.answers.Directory;
 import coref.store.compaction.Compactor;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochBuilder.class);
+
   /** The stages of an epoch, but for the last. */
   interface Resolver {
-    Distributor.Outcome resolve(Workers workers, Resolution previous, Source source, boolean refit);
+    Distributor.Outcome resolve(
+        Pipeline workers, Resolution previous, Source source, boolean refit);
   }
 
   private final Site site;
@@ -47,39 +56,72 @@ final class EpochBuilder {
     };
   }
 
+  /**
+   * A cut never shrinks, so one that is too much for some shard's heap is taken in several passes.
+   * Each writes its segments, and only the last one's snapshot is published.
+   */
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
     long start = System.nanoTime();
-    long epoch = base.epoch() + 1;
     models.follow(base);
     Source source = LogSource.between(base.cut(), cut);
-    boolean refit = refitRequests > base.refitRequests();
-    try (EpochWorkers workers = factory.begin(base, cut.mentionsSince(base.cut()))) {
-      Distributor.Outcome outcome =
-          site.host(() -> resolver.resolve(workers, base.resolution(), source, refit));
-      Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
-      List<List<Segment>> stacks = WriteSegments.stacks(written);
-      if (stacks.size() != base.segments().size()) {
-        throw new IllegalStateException(
-            stacks.size() + " shards of " + base.segments().size() + " reported their segments");
+    Deque<Share> shares = new ArrayDeque<>(List.of(new Share(0, 1)));
+    Manifest built = base;
+    Tally totals = new Tally();
+    while (!shares.isEmpty()) {
+      Share share = shares.pop();
+      boolean refit = shares.isEmpty() && refitRequests > base.refitRequests();
+      try (EpochWorkers workers = factory.begin(built, cut.mentionsSince(base.cut()))) {
+        built = pass(workers, built, share.of(source), refit, totals);
+      } catch (OverflowException e) {
+        LOG.warn("epoch {} is taken in more passes: {}", base.epoch() + 1, e.getMessage());
+        share.halves().forEach(shares::push);
       }
-      Tally totals = new Tally();
-      totals.add(outcome.totals());
-      written.sums().forEach(totals::add);
-      EpochReport report =
-          new EpochReport(
-              NANOSECONDS.toMillis(System.nanoTime() - start),
-              written.get(WriteSegments.DELTA_BYTES) + written.get(WriteSegments.COMPACTED_BYTES),
-              workers.reports(),
-              totals.sums(),
-              outcome.rounds().stream().map(Tally::sums).toList());
-      return new Manifest(
-          epoch,
-          System.currentTimeMillis(),
-          cut,
-          outcome.resolution(),
-          refitRequests,
-          stacks,
-          report);
+    }
+    EpochReport report =
+        new EpochReport(
+            NANOSECONDS.toMillis(System.nanoTime() - start),
+            totals.get(WriteSegments.DELTA_BYTES) + totals.get(WriteSegments.COMPACTED_BYTES),
+            built.report().stages(),
+            totals.sums(),
+            built.report().rounds());
+    return new Manifest(
+        base.epoch() + 1,
+        System.currentTimeMillis(),
+        cut,
+        built.resolution(),
+        refitRequests,
+        built.segments(),
+        report);
+  }
+
+  /** The same epoch and cut as the base, with the source's mentions resolved and written. */
+  private Manifest pass(
+      EpochWorkers workers, Manifest base, Source source, boolean refit, Tally totals) {
+    Pipeline pipeline = new Pipeline(workers);
+    Distributor.Outcome outcome =
+        site.host(() -> resolver.resolve(pipeline, base.resolution(), source, refit));
+    pipeline.flush();
+    Tally written = workers.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT));
+    List<List<Segment>> stacks = WriteSegments.stacks(written);
+    if (stacks.size() != base.segments().size()) {
+      throw new IllegalStateException(
+          stacks.size() + " shards of " + base.segments().size() + " reported their segments");
+    }
+    totals.add(outcome.totals());
+    written.sums().forEach(totals::add);
+    List<Map<String, Long>> rounds = outcome.rounds().stream().map(Tally::sums).toList();
+    EpochReport report = new EpochReport(0, 0, workers.reports(), Map.of(), rounds);
+    return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
+  }
+
+  /** Every so manyth mention of a cut. */
+  private record Share(long index, long every) {
+    Source of(Source whole) {
+      return every == 1 ? whole : whole.share(index, every);
+    }
+
+    List<Share> halves() {
+      return List.of(new Share(index + every, 2 * every), new Share(index, 2 * every));
     }
   }
 }

@@ -8,6 +8,7 @@ import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Pipeline;
 import coref.model.Mention;
 import coref.store.Cut;
 import coref.store.EpochReport;
@@ -47,8 +48,9 @@ class DirectoryTest {
     try (LocalWorkers workers = new LocalWorkers(SHARDS, 2)) {
       for (int epoch = 1; epoch <= 8 || !resolution.settled(); epoch++) {
         Source source = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
-        resolution = distributor.advance(workers, resolution, source, epoch == 5).resolution();
-        Directory.update(workers, resolution);
+        Pipeline pipeline = new Pipeline(workers);
+        resolution = distributor.advance(pipeline, resolution, source, epoch == 5).resolution();
+        Directory.update(pipeline, resolution);
         workers.endEpoch();
         check(reader(workers, resolution));
       }

@@ -3,6 +3,7 @@ package coref.store.epoch;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Mention;
@@ -67,7 +68,10 @@ final class RecordWrites {
         Resolution resolution =
             local
                 .site
-                .host(() -> resolver.resolve(workers, manifest.resolution(), source, false))
+                .host(
+                    () ->
+                        resolver.resolve(
+                            new Pipeline(workers), manifest.resolution(), source, false))
                 .resolution();
         workers.run((shard, mail, tally) -> save(shard, file));
         Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
