@@ -4,6 +4,7 @@ import coref.model.factors.Circumstances;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
 import coref.model.factors.Slot;
+import coref.model.factors.Ties;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
@@ -19,13 +20,15 @@ import java.util.Map;
  *
  * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
  * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link Slot} for each thing that
- * an entity has one of, and its {@link Circumstances}. docs/model.md gives the reasons.
+ * an entity has one of, and its {@link Circumstances}; and of any {@link Ties}. docs/model.md gives
+ * the reasons.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
   private static final int TRAITS = Trait.ALL.size();
+  private static final int TIED = 2 << TRAITS;
 
   /** By trait; null where no mention ever gave one. */
   private final Slot[] slots = new Slot[TRAITS];
@@ -34,6 +37,9 @@ public final class Summary {
 
   /** Those of the mentions' type; null before the first mention. */
   private Weights weights;
+
+  /** Null unless an analyst has decided on one of the mentions. */
+  private Ties ties;
 
   private long size;
   private long score;
@@ -62,6 +68,12 @@ public final class Summary {
     return summary;
   }
 
+  /** Gives a single mention the {@linkplain Decision#tie ties} of its decisions. Returns this. */
+  public Summary tie(long[] ends) {
+    ties = ends.length == 0 ? null : Ties.of(ends);
+    return this;
+  }
+
   /** How many mentions. */
   public long size() {
     return size;
@@ -81,6 +93,7 @@ public final class Summary {
     }
     terms.put("attributes_and_context", circumstances.shared());
     terms.put("spread", circumstances.spread());
+    terms.put("decisions", decided());
     return terms;
   }
 
@@ -127,6 +140,10 @@ public final class Summary {
   private void change(Summary other, int sign) {
     size += sign * other.size;
     circumstances.add(other.circumstances, sign);
+    if (other.ties != null) {
+      ties = ties == null ? new Ties() : ties;
+      ties.add(other.ties, sign);
+    }
     for (int t = 0; t < TRAITS; t++) {
       if (other.has(t)) {
         if (slots[t] == null) {
@@ -139,7 +156,7 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score = prior(size) + circumstances.shared() + circumstances.spread();
+    score = prior(size) + circumstances.shared() + circumstances.spread() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -151,6 +168,10 @@ public final class Summary {
       return 0;
     }
     long sum = prior(mentions) + circumstances.scoreWith(other.circumstances, sign);
+    sum +=
+        ties == null || other.ties == null
+            ? decided() + other.decided()
+            : ties.scoreWith(other.ties, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
         sum += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
@@ -159,6 +180,10 @@ public final class Summary {
       }
     }
     return sum;
+  }
+
+  private long decided() {
+    return ties == null ? 0 : ties.score();
   }
 
   private long prior(long mentions) {
@@ -205,8 +230,8 @@ public final class Summary {
   }
 
   /**
-   * The size; a bit for the type and one for each trait that is given; the circumstances; the
-   * slots. Equal sets write equal bytes.
+   * The size; a bit for the type and one for each trait that is given and one for ties; the
+   * circumstances; the ties; the slots. Equal sets write equal bytes.
    */
   public void writeTo(ByteWriter out) {
     out.varint(size);
@@ -217,7 +242,11 @@ public final class Summary {
     for (int t = 0; t < TRAITS; t++) {
       flags |= has(t) ? 2 << t : 0;
     }
-    circumstances.writeTo(out.varint(flags));
+    boolean tied = ties != null && !ties.isEmpty();
+    circumstances.writeTo(out.varint(flags | (tied ? TIED : 0)));
+    if (tied) {
+      ties.writeTo(out);
+    }
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
         slots[t].writeTo(out, size == 1);
@@ -233,6 +262,7 @@ public final class Summary {
     int flags = in.count();
     Weights weights = (flags & 1) == 1 ? persons : companies;
     Summary summary = new Summary(weights, size, Circumstances.read(in, size));
+    summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
         summary.slots[t] = Slot.read(in, weights.noise().get(t), size == 1);

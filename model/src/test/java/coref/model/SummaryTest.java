@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import coref.model.factors.Ties;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +99,35 @@ class SummaryTest {
           .isEqualTo(expected);
       entity = step % 5 == 0 ? copy(entity) : entity;
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDecisionCountsInTheEntityThatHoldsBothOfItsMentions(Decision.Kind kind) {
+    Decision decision = new Decision(kind, "b", "a");
+    long weight = kind == Decision.Kind.SAME ? Ties.WEIGHT : -Ties.WEIGHT;
+    List<Mention> mentions = jumble(Mention.Type.PERSON, 3);
+    Summary plain = Register.sum(MODEL, mentions);
+    Summary a = copy(MODEL.summarize(mentions.get(0)).tie(new long[] {decision.tie("a")}));
+    Summary b = copy(MODEL.summarize(mentions.get(1)).tie(new long[] {decision.tie("b")}));
+    Summary entity = Register.sum(MODEL, mentions.subList(2, 3));
+
+    entity.add(a);
+    long held = plain.hold(MODEL.summarize(mentions.get(1))) + weight;
+    assertThat(entity.terms()).containsEntry("decisions", 0L);
+    assertThat(entity.gain(b)).isEqualTo(b.gain(entity)).isEqualTo(held);
+    entity.add(b);
+    assertThat(copy(entity).score()).isEqualTo(entity.score()).isEqualTo(plain.score() + weight);
+    assertThat(entity.terms()).containsEntry("decisions", weight);
+    assertThat(entity.hold(b)).isEqualTo(held);
+
+    Summary both = MODEL.empty();
+    both.add(a);
+    both.add(b);
+    assertThat(entity.hold(both))
+        .isEqualTo(plain.hold(Register.sum(MODEL, mentions.subList(0, 2))));
+    entity.remove(both);
+    assertThat(bytes(entity)).isEqualTo(bytes(MODEL.summarize(mentions.get(2))));
   }
 
   @Test
