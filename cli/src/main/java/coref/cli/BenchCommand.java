@@ -10,6 +10,7 @@ import coref.cli.bench.Result;
 import coref.cli.bench.Service;
 import coref.cli.bench.Summary;
 import coref.cluster.node.LocalCluster;
+import coref.corpus.Part;
 import coref.model.BadInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -117,7 +118,19 @@ final class BenchCommand implements Callable<Integer> {
       description = "For the days' files and the export. Default: ${DEFAULT-VALUE}.")
   Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(names = "--json", description = "Prints JSON instead of tables.")
+  @Option(
+      names = "--part",
+      paramLabel = "I",
+      description = "Sends only this part of the base and of each day, counted from 0.")
+  int part;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "How many clients share the sending. Start them together.")
+  int parts = 1;
+
+  @Option(names = "--json", description = "Prints JSON, and the tables on standard error.")
   boolean json;
 
   @Override
@@ -149,8 +162,19 @@ final class BenchCommand implements Callable<Integer> {
     Ranges.check("--warm-up", warmUp, 0, 3600);
     Ranges.check("--pace", pace, 0, 100_000);
     Ranges.check("--pace-seconds", paceSeconds, 1, 86_400);
+    if (parts > 1 && (nodes != null || pace > 0 || quality || !unverified)) {
+      throw new BadInputException(
+          "--parts needs --url and --no-verify, and goes with neither --pace nor --quality. bench/ladder/check verifies in slices.");
+    }
     return new MainJob.Plan(
-        corpus.recipe(), queries, warmUp, pace, paceSeconds, !unverified, quality);
+        corpus.recipe(),
+        new Part(part, parts),
+        queries,
+        warmUp,
+        pace,
+        paceSeconds,
+        !unverified,
+        quality);
   }
 
   private Service startNodes(Path folder, Cleanup cleanup)
@@ -176,9 +200,8 @@ final class BenchCommand implements Callable<Integer> {
           new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
       out.println(mapper.writerWithDefaultPrettyPrinter().writeValueAsString(result));
       out.flush();
-    } else {
-      new Summary(out).print(result);
     }
+    new Summary(json ? spec.commandLine().getErr() : out).print(result);
   }
 
   private void log(String message) {

@@ -52,15 +52,7 @@ final class EvaluateCommand implements Runnable {
       Scores scores = FileEvaluation.score(truth, predicted, subset);
       out.println(json ? json(scores) : table(scores));
     } else {
-      StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
-      slices()
-          .forEach(
-              (slice, scores) ->
-                  all.add(
-                      json
-                          ? '"' + slice.label() + "\":" + json(scores)
-                          : slice.label() + ": " + table(scores)));
-      out.println(all);
+      out.println(describe(slices(), json));
     }
     out.flush();
   }
@@ -70,6 +62,17 @@ final class EvaluateCommand implements Runnable {
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     new AssignmentFile(predicted).forEach(evaluation::add);
     return evaluation.scores();
+  }
+
+  static String describe(Map<Slice, Scores> slices, boolean json) {
+    StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
+    slices.forEach(
+        (slice, scores) ->
+            all.add(
+                json
+                    ? '"' + slice.label() + "\":" + json(scores)
+                    : slice.label() + ": " + table(scores)));
+    return all.toString();
   }
 
   private static String table(Scores scores) {

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       AblateCommand.class,
       EvaluateCommand.class,
+      EvaluateSharesCommand.class,
       VerifyCommand.class,
       ServeCommand.class,
       IngestCommand.class,

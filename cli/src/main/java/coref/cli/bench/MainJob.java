@@ -3,6 +3,7 @@ package coref.cli.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.bench.Result.CatchUp;
 import coref.corpus.Corpus;
+import coref.corpus.Part;
 import coref.corpus.Recipe;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
@@ -38,11 +39,14 @@ public final class MainJob {
    * What to run.
    *
    * @param recipe its days are how many to time
+   * @param part what this client sends of the base and of each day. Several clients keep in step
+   *     through the service alone: each begins a day when it sees the one before settled
    * @param pace mentions a second for a paced spell after the days, or 0 for none
    * @param quality whether to compare with resolving from scratch, and to check that ids last
    */
   public record Plan(
       Recipe recipe,
+      Part part,
       int queriesPerSecond,
       int warmUpSeconds,
       int pace,
@@ -73,7 +77,7 @@ public final class MainJob {
     this.scratch = scratch;
     this.log = log;
     client = service.client();
-    parallel = Math.max(4, 2 * service.urls().size());
+    parallel = Math.max(4, 2 * service.urls().size() / plan.part.count());
     snapshot = client.latest();
     Recipe recipe = plan.recipe;
     Filings unbounded = new Filings(new Corpus(recipe));
@@ -85,8 +89,8 @@ public final class MainJob {
   }
 
   public Result run() throws IOException, InterruptedException {
-    CatchUp base = load();
     List<Path> files = writeDays();
+    CatchUp base = load();
     Path earlier = scratch.resolve("earlier.tsv");
     if (plan.quality) {
       client.download("/v1/snapshots/" + figure("epoch") + "/assignments", earlier);
@@ -124,7 +128,8 @@ public final class MainJob {
   private CatchUp load() throws IOException, InterruptedException {
     long held = figure("mentions");
     long wanted = filings.through(firstDay - 1);
-    if (held > 0) {
+    // Other clients may have begun the base, and then any of its mentions may be missing.
+    if (held >= (plan.part.count() == 1 ? 1 : filings.through(0))) {
       requireSameCorpus(held >= filings.through(0) ? filings.through(0) - 1 : 0);
     }
     if (held == wanted) {
@@ -134,7 +139,12 @@ public final class MainJob {
     // Requests overtake each other, so a day that was broken off is sent again from its start.
     long from = firstDay == 1 ? 0 : filings.through(firstDay - 2);
     log.accept("loading %,d mentions".formatted(wanted - from));
-    return time("base", wanted, () -> generateAndSend(from, wanted));
+    long size = wanted - from;
+    return time(
+        "base",
+        wanted - held,
+        wanted,
+        () -> generateAndSend(from + plan.part.from(size), from + plan.part.to(size)));
   }
 
   private void requireSameCorpus(long number) throws IOException, InterruptedException {
@@ -154,7 +164,7 @@ public final class MainJob {
         requests.start(
             () -> client.ingest(filings.ndjson(first, Math.min(to, first + REQUEST_MENTIONS))));
         if (next > from && (next - from) % 1_000_000 == 0) {
-          log.accept("%,d mentions sent".formatted(next));
+          log.accept("%,d mentions sent".formatted(next - from));
         }
       }
       requests.awaitAll();
@@ -167,8 +177,11 @@ public final class MainJob {
     for (int day = firstDay; day <= lastTimedDay; day++) {
       Path file = scratch.resolve("day" + day + ".ndjson");
       try (OutputStream out = Files.newOutputStream(file)) {
-        long end = filings.through(day);
-        for (long from = filings.through(day - 1); from < end; from += REQUEST_MENTIONS) {
+        long start = filings.through(day - 1);
+        long end = start + plan.part.to(plan.recipe.dayMentions());
+        for (long from = start + plan.part.from(plan.recipe.dayMentions());
+            from < end;
+            from += REQUEST_MENTIONS) {
           out.write(filings.ndjson(from, Math.min(end, from + REQUEST_MENTIONS)));
         }
       }
@@ -178,7 +191,7 @@ public final class MainJob {
   }
 
   private void warmUp(Analysts analysts) throws InterruptedException {
-    if (plan.queriesPerSecond > 0) {
+    if (plan.queriesPerSecond > 0 || plan.part.count() > 1) {
       analysts.start();
       Thread.sleep(1000L * plan.warmUpSeconds);
       Percentiles latencies = analysts.stop().get("all");
@@ -193,6 +206,7 @@ public final class MainJob {
     CatchUp catchUp =
         time(
             "day " + day,
+            plan.recipe.dayMentions(),
             filings.through(day),
             () -> new Feed(client, parallel).send(List.of(file)));
     for (long epoch = before + 1; epoch <= figure("epoch"); epoch++) {
@@ -205,12 +219,13 @@ public final class MainJob {
     return catchUp;
   }
 
-  private CatchUp time(String name, long total, Parallel.Task ingest)
+  private CatchUp time(String name, long mentions, long total, Parallel.Task ingest)
       throws IOException, InterruptedException {
-    long mentions = total - figure("mentions");
     long epoch = figure("epoch");
     Duration cpuBefore = service.cpu().get();
+    long beganAt = System.currentTimeMillis();
     long start = System.nanoTime();
+    log.accept(name + " begins");
     ingest.run();
     double ingestSeconds = (System.nanoTime() - start) / 1e9;
     awaitSettled(total);
@@ -220,6 +235,7 @@ public final class MainJob {
     log.accept("%s: %,d mentions in %.1f s".formatted(name, mentions, seconds));
     return new CatchUp(
         name,
+        beganAt,
         mentions,
         seconds,
         ingestSeconds,
@@ -232,7 +248,8 @@ public final class MainJob {
   /** Counting is enough: the corpus repeats no id, and nobody else writes. */
   private void awaitSettled(long mentions) throws IOException, InterruptedException {
     long since = System.nanoTime();
-    while (figure("mentions") < mentions || !snapshot.required("settled").asBoolean()) {
+    while (figure("mentions") < mentions
+        || (!snapshot.required("settled").asBoolean() && figure("mentions") == mentions)) {
       if (System.nanoTime() - since > PATIENCE.toNanos()) {
         throw new IOException(
             "no epoch has followed %d in %d minutes; it has %,d of %,d mentions. See `coref status`."
@@ -243,7 +260,8 @@ public final class MainJob {
       snapshot = client.latest();
       since = figure("epoch") == epoch ? since : System.nanoTime();
     }
-    if (figure("mentions") != mentions) {
+    // Another client may have been quicker to see that, and have begun the next day.
+    if (figure("mentions") > (plan.part.count() == 1 ? mentions : filings.through(lastDay))) {
       verdict.fail(
           "epoch %d has %,d mentions, but %,d were sent"
               .formatted(figure("epoch"), figure("mentions"), mentions));

@@ -28,11 +28,13 @@ public record Result(
   /**
    * From the first byte until a settled snapshot held it all.
    *
+   * @param beganAt milliseconds since 1970, to find it in the nodes' logs
    * @param coreSeconds all cores for all that time, or the CPU time used if that was more
    * @param cpuSeconds zero if the service's processes are out of sight
    */
   public record CatchUp(
       String name,
+      long beganAt,
       long mentions,
       double seconds,
       double ingestSeconds,
@@ -46,6 +48,7 @@ public record Result(
       double coreSeconds = parts.stream().mapToDouble(CatchUp::coreSeconds).sum();
       return new CatchUp(
           name,
+          parts.get(0).beganAt,
           mentions,
           parts.stream().mapToDouble(CatchUp::seconds).sum(),
           parts.stream().mapToDouble(CatchUp::ingestSeconds).sum(),

@@ -3,9 +3,11 @@ package coref.cli.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.corpus.Part;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.model.BadInputException;
+import coref.server.client.Parallel;
 import coref.server.gateway.Listener;
 import coref.server.local.LocalService;
 import java.io.PrintWriter;
@@ -13,6 +15,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +34,7 @@ class BenchTest {
             folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
       Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
 
-      Result first = run(service, new MainJob.Plan(RECIPE, 200, 1, 50, 2, true, false));
+      Result first = run(service, new MainJob.Plan(RECIPE, Part.WHOLE, 200, 1, 50, 2, true, false));
       assertThat(first.failures()).isEmpty();
       assertThat(first.passed())
           .anyMatch(finding -> finding.contains("each of 3,360 mentions once"));
@@ -42,7 +45,7 @@ class BenchTest {
       assertThat(first.paced().freshness().count()).isEqualTo(20);
       assertThat(first.paced().queries()).containsKeys("search", "hottest_name", "largest_entity");
 
-      Result second = run(service, new MainJob.Plan(RECIPE, 0, 0, 0, 1, true, true));
+      Result second = run(service, new MainJob.Plan(RECIPE, Part.WHOLE, 0, 0, 0, 1, true, true));
       assertThat(second.base()).isNull();
       assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
       StringWriter text = new StringWriter();
@@ -50,13 +53,42 @@ class BenchTest {
       assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");
 
       Recipe other = Recipe.of(Profile.SKEWED, 2, 3000);
-      assertThatThrownBy(() -> run(service, new MainJob.Plan(other, 0, 0, 0, 1, true, false)))
+      assertThatThrownBy(
+              () -> run(service, new MainJob.Plan(other, Part.WHOLE, 0, 0, 0, 1, true, false)))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("another corpus");
     }
   }
 
+  @Test
+  void twoClientsShareTheBaseAndEachDay() throws Exception {
+    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    try (LocalService running =
+            new LocalService(
+                folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
+        Parallel clients = new Parallel(2)) {
+      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+      Recipe oneDay = RECIPE.withDays(1, 90);
+      // Both have seen the empty service before either sends, as if started together.
+      List<MainJob> jobs = new ArrayList<>();
+      for (int part = 0; part < 2; part++) {
+        jobs.add(
+            job(service, new MainJob.Plan(oneDay, new Part(part, 2), 0, 0, 0, 1, false, false)));
+      }
+      for (MainJob job : jobs) {
+        clients.start(() -> assertThat(job.run().failures()).isEmpty());
+      }
+      clients.awaitAll();
+
+      assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3090);
+    }
+  }
+
   private Result run(Service service, MainJob.Plan plan) throws Exception {
-    return new MainJob(service, plan, Files.createTempDirectory(folder, "run"), line -> {}).run();
+    return job(service, plan).run();
+  }
+
+  private MainJob job(Service service, MainJob.Plan plan) throws Exception {
+    return new MainJob(service, plan, Files.createTempDirectory(folder, "run"), line -> {});
   }
 }

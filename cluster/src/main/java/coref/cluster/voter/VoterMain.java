@@ -19,10 +19,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.command.FourLetterCommands;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +101,7 @@ public final class VoterMain {
     var stewardship = chores.scheduleWithFixedDelay(steward::step, 2, 2, SECONDS);
     var idCheck = chores.scheduleWithFixedDelay(this::exitIfRenumbered, 2, 2, SECONDS);
     var purging = chores.scheduleWithFixedDelay(this::purge, 60, 60, SECONDS);
+    var logging = chores.scheduleWithFixedDelay(this::logLoad, 10, 10, SECONDS);
     QuorumPeerMain server =
         new QuorumPeerMain() {
           @Override
@@ -115,7 +119,7 @@ public final class VoterMain {
       startAfreshIfSafe(known);
       throw e;
     } finally {
-      List.of(stewardship, idCheck, purging).forEach(chore -> chore.cancel(true));
+      List.of(stewardship, idCheck, purging, logging).forEach(chore -> chore.cancel(true));
     }
   }
 
@@ -139,6 +143,22 @@ public final class VoterMain {
       }
     } catch (IOException e) {
       log.warn("Could not read the list of voters: {}", e.toString());
+    }
+  }
+
+  /** ZooKeeper's own ways to tell this are turned off, since they need no secret. */
+  private void logLoad() {
+    ZooKeeperServer server = peer.getActiveServer();
+    if (server != null && server.isRunning()) {
+      DataTree tree = server.getZKDatabase().getDataTree();
+      log.info(
+          "Load: requests={} transactions={} connections={} watches={} znodes={} bytes={}",
+          server.serverStats().getPacketsReceived(),
+          ZxidUtils.getCounterFromZxid(tree.lastProcessedZxid),
+          server.getNumAliveConnections(),
+          tree.getWatchCount(),
+          tree.getNodeCount(),
+          tree.cachedApproximateDataSize());
     }
   }
 

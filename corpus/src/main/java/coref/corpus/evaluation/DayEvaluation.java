@@ -66,12 +66,9 @@ public final class DayEvaluation {
   private int slices(Truth truth) {
     boolean fresh = truth.day() >= Math.max(1, firstDay);
     boolean named = touched.contains(truth.entity());
-    return Slice.OVERALL.bit()
-        | (fresh ? Slice.DAY.bit() : 0)
+    return Slice.bitsOf(truth, fresh)
         | (named && !fresh ? Slice.TOUCHED.bit() : 0)
-        | (named && Corpus.isRevised(truth.entity()) ? Slice.REVISED.bit() : 0)
-        | (Corpus.hasHotName(truth.entity()) ? Slice.HOT_NAME.bit() : 0)
-        | (Corpus.isGiant(truth.entity()) ? Slice.GIANT.bit() : 0);
+        | (named && Corpus.isRevised(truth.entity()) ? Slice.REVISED.bit() : 0);
   }
 
   /**

@@ -1,9 +1,8 @@
 package coref.corpus.evaluation;
 
-import coref.corpus.evaluation.Scores.Measure;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -48,29 +47,27 @@ public final class Evaluation {
 
   /** The overall scores, and those of each other slice that has mentions. */
   Map<Slice, Scores> bySlice() {
-    Sums[] recall = sums(truth, 0, predicted, SLICES.length);
-    Sums[] precision = sums(predicted, SLICES.length, truth, 0);
-    Map<Slice, Scores> scores = new EnumMap<>(Slice.class);
-    for (Slice slice : SLICES) {
-      Sums r = recall[slice.ordinal()];
-      Sums p = precision[slice.ordinal()];
-      if (r.mentions > 0 || slice == Slice.OVERALL) {
-        Measure pairwise = new Measure(p.pairwise(), r.pairwise());
-        Measure bCubed = new Measure(p.bCubed(), r.bCubed());
-        scores.put(slice, new Scores(r.mentions, r.entities, p.entities, pairwise, bCubed));
-      }
-    }
-    return scores;
+    return new Sums.Both(precision(), recall()).scores();
+  }
+
+  /** Right if every predicted entity that has a mention here has all of them here. */
+  List<Sums> precision() {
+    return sums(predicted, SLICES.length, truth, 0);
+  }
+
+  /** Right if every true entity that has a mention here has all of them here. */
+  List<Sums> recall() {
+    return sums(truth, 0, predicted, SLICES.length);
   }
 
   /**
    * How well {@code other} keeps each entity of {@code own} together, for each slice. An overlap is
    * the mentions that an entity of the one and an entity of the other have in common.
    */
-  private Sums[] sums(long[] own, int ownShift, long[] other, int otherShift) {
+  private List<Sums> sums(long[] own, int ownShift, long[] other, int otherShift) {
     LongArrays.radixSort(own, other, 0, size);
-    Sums[] sums = new Sums[SLICES.length];
-    Arrays.setAll(sums, slice -> new Sums());
+    Counter[] counters = new Counter[SLICES.length];
+    Arrays.setAll(counters, slice -> new Counter());
     for (int from = 0, to; from < size; from = to) {
       to = endOfRun(own, ownShift, from, size);
       if (own[from] != own[to - 1]) {
@@ -81,13 +78,13 @@ public final class Evaluation {
         for (int i = overlap; i < end; i++) {
           for (Slice slice : SLICES) {
             if ((predicted[i] & slice.bit()) != 0) {
-              sums[slice.ordinal()].add(end - overlap, from, to);
+              counters[slice.ordinal()].add(end - overlap, from, to);
             }
           }
         }
       }
     }
-    return sums;
+    return Arrays.stream(counters).map(Counter::sums).toList();
   }
 
   private static int endOfRun(long[] entities, int shift, int from, int limit) {
@@ -98,8 +95,7 @@ public final class Evaluation {
     return end;
   }
 
-  /** The sums for precision, or those for recall: the two mirror each other. */
-  private static final class Sums {
+  private static final class Counter {
     long mentions;
     long entities;
     long pairs;
@@ -117,12 +113,8 @@ public final class Evaluation {
       rightShares += (double) overlap / (to - from);
     }
 
-    double pairwise() {
-      return pairs == 0 ? 1 : (double) rightPairs / (double) pairs;
-    }
-
-    double bCubed() {
-      return mentions == 0 ? 1 : rightShares / (double) mentions;
+    Sums sums() {
+      return new Sums(mentions, entities, pairs, rightPairs, rightShares);
     }
   }
 }

@@ -1,5 +1,7 @@
 package coref.corpus.evaluation;
 
+import coref.corpus.Corpus;
+import coref.corpus.Truth;
 import java.util.Locale;
 
 /** Some of a generated corpus's mentions. An average over all of them hides what a day does. */
@@ -18,6 +20,14 @@ public enum Slice {
 
   public String label() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The slices that can be told from the mention alone. */
+  static int bitsOf(Truth truth, boolean ofTheDay) {
+    return OVERALL.bit()
+        | (ofTheDay ? DAY.bit() : 0)
+        | (Corpus.hasHotName(truth.entity()) ? HOT_NAME.bit() : 0)
+        | (Corpus.isGiant(truth.entity()) ? GIANT.bit() : 0);
   }
 
   int bit() {
