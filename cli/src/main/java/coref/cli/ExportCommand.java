@@ -1,11 +1,17 @@
 package coref.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import coref.cli.tables.ParquetOutput;
 import coref.model.BadInputException;
 import coref.server.client.Exporter;
+import coref.store.export.Export;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,7 +30,8 @@ final class ExportCommand implements Callable<Integer> {
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      description = "A new folder, or one with an earlier export, which is replaced.")
+      description =
+          "A new folder, or one with an earlier export, which is replaced. A name that ends in .parquet gets one table of the mentions and their entities instead.")
   Path out;
 
   @Option(names = "--epoch", paramLabel = "E", description = "By default the newest.")
@@ -44,14 +51,37 @@ final class ExportCommand implements Callable<Integer> {
     if (epoch != null) {
       Ranges.check("--epoch", epoch, 0, Long.MAX_VALUE);
     }
-    Exporter exporter = new Exporter(service.client(PATIENCE), out);
-    String which = epoch == null ? "latest" : epoch.toString();
-    JsonNode snapshot =
-        part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
+    JsonNode snapshot = ParquetOutput.isAskedFor(out) ? exportTable() : export(out);
     String what = part == null ? "Exported" : "Exported part " + part + " of " + parts;
     spec.commandLine()
         .getOut()
         .println(StatusCommand.describe(snapshot) + " " + what + " to " + out);
     return 0;
+  }
+
+  private JsonNode export(Path folder) throws IOException, InterruptedException {
+    Exporter exporter = new Exporter(service.client(PATIENCE), folder);
+    String which = epoch == null ? "latest" : epoch.toString();
+    return part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
+  }
+
+  /** By way of an ordinary export, which knows how to outlast a broken stream. */
+  private JsonNode exportTable() throws IOException, InterruptedException {
+    OutputFile.check(out, List.of());
+    Path folder = Files.createTempDirectory(out.toAbsolutePath().getParent(), ".coref-export");
+    try {
+      JsonNode snapshot = export(folder);
+      OutputFile.write(
+          out,
+          stream -> {
+            try (ParquetOutput table =
+                ParquetOutput.ofMentions(stream, snapshot.path("epoch").asLong())) {
+              new Export(folder).forEachResolved(table::add);
+            }
+          });
+      return snapshot;
+    } finally {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 }

@@ -21,8 +21,9 @@ final class IngestCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
+  @Mixin InputOptions input;
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = "NDJSON, one mention a line.")
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES)
   List<Path> files;
 
   @Option(names = "--wait", description = "Returns when a settled snapshot holds them all.")
@@ -43,6 +44,7 @@ final class IngestCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
     Ranges.check("--parallel", requests, 1, 4096);
+    input.check(files);
     Feed feed = new Feed(service.client(PATIENCE), requests);
     PrintWriter out = spec.commandLine().getOut();
     try (Progress progress = new Progress(spec.commandLine().getErr())) {
@@ -63,7 +65,7 @@ final class IngestCommand implements Callable<Integer> {
 
   private void check() throws IOException, InterruptedException {
     try {
-      Feed.check(files);
+      Feed.check(files, input.asLines(note -> {}));
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
@@ -71,7 +73,7 @@ final class IngestCommand implements Callable<Integer> {
 
   private void send(Feed feed) throws IOException, InterruptedException {
     try {
-      feed.send(files);
+      feed.send(files, input.asLines(spec.commandLine().getErr()::println));
     } catch (BadInputException e) {
       throw new BadInputException(
           e.getMessage() + ". Other lines may be stored; sending them again does no harm.");

@@ -4,11 +4,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import coref.inference.batch.FileSource;
+import coref.cli.tables.ParquetOutput;
 import coref.inference.batch.Resolver;
 import coref.inference.batch.Suspect;
 import coref.inference.rounds.Counts;
 import coref.inference.rounds.Settings;
+import coref.inference.rounds.Source;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Sharding;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -36,11 +38,16 @@ final class ResolveCommand implements Callable<Integer> {
   private static final int SUSPECTS = 20;
 
   @Spec CommandSpec spec;
+  @Mixin InputOptions input;
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = "Mentions, as NDJSON.")
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES)
   List<Path> files;
 
-  @Option(names = "--out", required = true, paramLabel = "OUT.tsv", description = "The assignment.")
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "OUT.tsv",
+      description = "The assignment: TSV, or Parquet if the name ends in .parquet.")
   Path out;
 
   @Option(
@@ -80,8 +87,9 @@ final class ResolveCommand implements Callable<Integer> {
           "--threads must be 1 or more, and --shards from 1 to " + Sharding.BUCKETS);
     }
     Stream.of(out, savedModel, report).forEach(file -> OutputFile.check(file, files));
-    FileSource source = new FileSource(files);
+    input.check(files);
     PrintWriter err = spec.commandLine().getErr();
+    Source source = input.asSource(files, err::println);
     try (Resolver resolver =
             new Resolver(shards, threads, Settings.STANDARD.withSeed(seed), load());
         Progress progress = new Progress(err)) {
@@ -122,7 +130,13 @@ final class ResolveCommand implements Callable<Integer> {
     }
   }
 
-  private static void writeAssignments(Resolver resolver, OutputStream stream) throws IOException {
+  private void writeAssignments(Resolver resolver, OutputStream stream) throws IOException {
+    if (ParquetOutput.isAskedFor(out)) {
+      try (ParquetOutput table = ParquetOutput.ofAssignments(stream)) {
+        resolver.forEachAssignment((id, entity) -> table.add(id, Ids.format(entity)));
+      }
+      return;
+    }
     PrintWriter lines = new PrintWriter(stream, false, StandardCharsets.UTF_8);
     resolver.forEachAssignment((id, entity) -> lines.write(id + '\t' + Ids.format(entity) + '\n'));
     if (lines.checkError()) {

@@ -22,6 +22,18 @@ public final class Feed {
   /** How long a settled system may stand still before it is asked for another epoch. */
   private static final Duration STANDSTILL = Duration.ofMinutes(2);
 
+  /** Reads a file as lines of NDJSON. */
+  public interface Format {
+    Format NDJSON = Feed::readLines;
+
+    void read(Path file, LineConsumer lines) throws IOException, InterruptedException;
+  }
+
+  /** Takes a line, with the number by which a message names its place in the file. */
+  public interface LineConsumer {
+    void accept(byte[] line, long number) throws IOException, InterruptedException;
+  }
+
   private enum Coverage {
     HELD,
     WAITING,
@@ -43,16 +55,22 @@ public final class Feed {
   /**
    * Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out.
    */
-  public static void check(List<Path> files) throws IOException, InterruptedException {
+  public static void check(List<Path> files, Format format)
+      throws IOException, InterruptedException {
     requireReadable(files);
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-    forEachPortion(files.stream().filter(Files::isRegularFile).toList(), threads, p -> p::check);
+    List<Path> repeatable = files.stream().filter(Files::isRegularFile).toList();
+    forEachPortion(repeatable, format, threads, portion -> portion::check);
   }
 
-  /** Returns once every mention is acknowledged. */
+  /** Returns once every mention of these files of NDJSON is acknowledged. */
   public void send(List<Path> files) throws IOException, InterruptedException {
+    send(files, Format.NDJSON);
+  }
+
+  public void send(List<Path> files, Format format) throws IOException, InterruptedException {
     requireReadable(files);
-    forEachPortion(files, parallel, portion -> () -> send(portion));
+    forEachPortion(files, format, parallel, portion -> () -> send(portion));
   }
 
   /** How many mentions have been acknowledged so far. Any thread may ask. */
@@ -68,18 +86,41 @@ public final class Feed {
     }
   }
 
+  private static void readLines(Path file, LineConsumer consumer)
+      throws IOException, InterruptedException {
+    try (InputStream in = Files.newInputStream(file)) {
+      Lines lines = new Lines(in);
+      while (advance(file, lines)) {
+        consumer.accept(lines.bytes(), lines.number());
+      }
+    }
+  }
+
+  private static boolean advance(Path file, Lines lines) throws IOException {
+    try {
+      return lines.next();
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ":" + lines.number() + ": " + e.getMessage());
+    }
+  }
+
   private static void forEachPortion(
-      List<Path> files, int threads, Function<Portion, Parallel.Task> task)
+      List<Path> files, Format format, int threads, Function<Portion, Parallel.Task> task)
       throws IOException, InterruptedException {
     try (Parallel tasks = new Parallel(threads)) {
       for (Path file : files) {
-        try (InputStream in = Files.newInputStream(file)) {
-          Lines lines = new Lines(in);
-          Portion next = Portion.read(file, lines);
-          while (!next.lines().isEmpty()) {
-            tasks.start(task.apply(next));
-            next = Portion.read(file, lines);
-          }
+        Portion[] filling = {new Portion(file)};
+        format.read(
+            file,
+            (line, number) -> {
+              filling[0].add(line, number);
+              if (filling[0].isFull()) {
+                tasks.start(task.apply(filling[0]));
+                filling[0] = new Portion(file);
+              }
+            });
+        if (!filling[0].lines().isEmpty()) {
+          tasks.start(task.apply(filling[0]));
         }
       }
       tasks.awaitAll();

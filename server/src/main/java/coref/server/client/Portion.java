@@ -1,32 +1,37 @@
 package coref.server.client;
 
 import coref.model.BadInputException;
-import coref.model.Lines;
 import coref.model.MentionJson;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
 /** As many lines of a file as make one request, with their numbers in the file. */
-record Portion(Path file, List<byte[]> lines, List<Long> numbers) {
+final class Portion {
   private static final int BYTES = 1 << 20;
 
-  /** The next lines; none at the end of the file. */
-  static Portion read(Path file, Lines source) throws IOException {
-    Portion portion = new Portion(file, new ArrayList<>(), new ArrayList<>());
-    try {
-      for (int bytes = 0; bytes < BYTES && source.next(); ) {
-        byte[] line = source.bytes();
-        portion.lines.add(line);
-        portion.numbers.add(source.number());
-        bytes += line.length;
-      }
-    } catch (BadInputException e) {
-      throw new BadInputException(file + ":" + source.number() + ": " + e.getMessage());
-    }
-    return portion;
+  private final Path file;
+  private final List<byte[]> lines = new ArrayList<>();
+  private final List<Long> numbers = new ArrayList<>();
+  private int bytes;
+
+  Portion(Path file) {
+    this.file = file;
+  }
+
+  void add(byte[] line, long number) {
+    lines.add(line);
+    numbers.add(number);
+    bytes += line.length;
+  }
+
+  boolean isFull() {
+    return bytes >= BYTES;
+  }
+
+  List<byte[]> lines() {
+    return lines;
   }
 
   /** Throws for the first bad line, as a gateway would. */

@@ -89,7 +89,7 @@ class ClientTest {
   void aBadLineIsNamedByFileAndLine() throws Exception {
     List<Path> files = file("\n\n" + Rig.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
     String where = files.get(0) + ":30004: \"type\" is missing";
-    assertThatThrownBy(() -> Feed.check(files))
+    assertThatThrownBy(() -> Feed.check(files, Feed.Format.NDJSON))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(where);
     List<Path> small = file("\n\n" + Rig.mentions(0, 3) + "\n{\"id\":\"x\"}\n");

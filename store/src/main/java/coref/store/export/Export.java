@@ -18,8 +18,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -54,6 +56,18 @@ public record Export(Path folder) {
     ObjectNode json = (ObjectNode) JSON.readTree(snapshot);
     json.put("part", part).put("parts", parts).put("digest", HexFormat.of().toHexDigits(digest));
     Files.writeString(folder.resolve("snapshot.json"), json.toPrettyString() + "\n");
+  }
+
+  /** Gives each mention with its entity. The exporter's files pair up, and each pair is small. */
+  public void forEachResolved(BiConsumer<Mention, String> consumer) throws IOException {
+    List<Path> mentions = mentionFiles();
+    List<Path> assignments = assignmentFiles();
+    for (int i = 0; i < mentions.size(); i++) {
+      Map<String, String> entities = new HashMap<>();
+      readAssignments(assignments.get(i), entities::put);
+      readMentions(
+          mentions.get(i), mention -> consumer.accept(mention, entities.get(mention.id())));
+    }
   }
 
   Header header() throws IOException {

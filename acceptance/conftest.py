@@ -1,0 +1,20 @@
+"""A running service for the tests in this folder, which know it only as its users do."""
+
+from collections.abc import Iterator
+
+import pytest
+from running import Service, coref, started
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--nodes", type=int, default=0, help="run on a local cluster, not on `coref serve`")
+
+
+@pytest.fixture(scope="session")
+def service(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Service]:
+    """Holds a small generated register. Tests share it, so each adds mentions under names of its own."""
+    folder = tmp_path_factory.mktemp("service")
+    coref("generate", "--mentions", 3000, "--out", folder / "corpus")
+    with started(folder / "data", request.config.getoption("--nodes")) as running:
+        running.run("ingest", folder / "corpus" / "base.ndjson", "--wait")
+        yield running

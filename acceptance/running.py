@@ -1,0 +1,65 @@
+"""Runs `coref`, and services made with it."""
+
+import json
+import os
+import secrets
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+LAUNCHER = ROOT / "coref"
+
+# Short runs on what may be two cores are faster without the optimising compiler. The small heap is for
+# the fuzzer: a request that takes unbounded memory ends the service.
+ENVIRONMENT = os.environ | {"COREF_JAVA_OPTS": "-XX:TieredStopAtLevel=1 -Xmx512m -XX:+ExitOnOutOfMemoryError"}
+
+
+def coref(*arguments: object, expect: int = 0, **environment: str) -> subprocess.CompletedProcess[str]:
+    command = [str(part) for part in (LAUNCHER, *arguments)]
+    done = subprocess.run(command, env=ENVIRONMENT | environment, capture_output=True, text=True, timeout=900)
+    assert done.returncode == expect, done.stderr
+    return done
+
+
+@dataclass(frozen=True)
+class Service:
+    url: str
+    token: str
+
+    def run(self, *arguments: object, expect: int = 0) -> subprocess.CompletedProcess[str]:
+        return coref(*arguments, expect=expect, COREF_URL=self.url, COREF_TOKEN=self.token)
+
+
+@contextmanager
+def started(folder: Path, nodes: int = 0, *options: str) -> Iterator[Service]:
+    """`coref serve`, or a cluster of so many nodes."""
+    if nodes:
+        try:
+            coref("cluster", "up", "--nodes", nodes, "--dir", folder, *options)
+            cluster = json.loads((folder / "cluster.json").read_text())
+            yield Service(cluster["nodes"][0]["url"], cluster["token"])
+        finally:
+            coref("cluster", "down", "--dir", folder)
+        return
+    token = secrets.token_hex(16)
+    command = [str(LAUNCHER), "serve", "--dir", str(folder), "--port", "0", *options]
+    with subprocess.Popen(
+        command, env=ENVIRONMENT | {"COREF_TOKEN": token}, stdout=subprocess.PIPE, text=True
+    ) as serve:
+        try:
+            assert serve.stdout
+            yield Service(serve.stdout.readline().split()[-1], token)
+        finally:
+            serve.kill()
+
+
+@contextmanager
+def unreachable_url() -> Iterator[str]:
+    """A port that is ours, and on which nothing listens."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{held.getsockname()[1]}"

@@ -1,0 +1,57 @@
+"""CSV and Parquet, written and read back by DuckDB."""
+
+from pathlib import Path
+
+import duckdb
+from running import Service, coref
+
+OFFICERS = """
+    select * from (values
+      (1, 'Thaddeus', 'Quillfeather', date '1961-03-04', 'Ludlow', 1961.0::double, ['Ann Lee', 'Bo Day'], 12.50),
+      (2, 'Thaddeus', 'Quillfeather', date '1961-03-04', 'Ludlow', null, [], null),
+      (3, 'Ōtomo, "Kei"', null, null, null, 'nan'::double, null, 3.00)
+    ) officers(number, first, last, "Birth Date", city, year, associates, shares)
+"""
+MAPPING = ("--type", "person", "--map", "id=number", "--map", "name=first+last")
+
+
+def test_resolve_gives_the_same_answer_from_csv_and_from_parquet(tmp_path: Path) -> None:
+    coref("generate", "--mentions", 1000, "--out", tmp_path)
+    flat = f"select id, type, name, unnest(attrs) from read_json('{tmp_path}/base.ndjson', sample_size = -1)"
+    answers = []
+    for name in ("in.csv", "in.parquet"):
+        duckdb.sql(f"copy ({flat}) to '{tmp_path / name}'")
+        coref("resolve", tmp_path / name, "--out", tmp_path / "out.parquet")
+        answers.append(dict(duckdb.sql(f"select id, entity from '{tmp_path}/out.parquet'").fetchall()))
+    assert answers[0] == answers[1]
+    assert set(answers[0]) == {row[0] for row in duckdb.sql(flat).fetchall()}
+    assert 100 < len(set(answers[0].values())) < 900
+
+
+def test_parquet_goes_in_with_its_types_as_text_and_comes_out_with_entities(service: Service, tmp_path: Path) -> None:
+    duckdb.sql(f"copy ({OFFICERS}) to '{tmp_path}/officers.parquet'")
+    service.run("ingest", tmp_path / "officers.parquet", *MAPPING, "--wait")
+    said = service.run("export", "--out", tmp_path / "snapshot.parquet").stdout
+
+    snapshot = duckdb.read_parquet(str(tmp_path / "snapshot.parquet"))
+    [(mentions, entities)] = snapshot.aggregate("count(*), count(distinct entity)").fetchall()
+    assert f"{mentions} mentions in {entities} entities" in said
+    first, second, third = snapshot.filter("id in ('1', '2', '3')").order("id").select("entity, name, attrs").fetchall()
+    assert first[0] == second[0] != third[0]
+    assert first[2] == {
+        "birth_date": "1961-03-04",
+        "city": "Ludlow",
+        "year": "1961",
+        "associates": "Ann Lee; Bo Day",
+        "shares": "12.50",
+    }
+    assert third[1:] == ('Ōtomo, "Kei"', {"shares": "3.00"})
+    assert sorted(file.name for file in tmp_path.iterdir()) == ["officers.parquet", "snapshot.parquet"]
+
+
+def test_a_missing_column_is_named_and_nothing_is_stored(service: Service, tmp_path: Path) -> None:
+    (tmp_path / "good.csv").write_text("number,first,last\nunsent,Ann,Lee\n")
+    (tmp_path / "bad.csv").write_text("number,first,surname\n9,Bo,Day\n")
+    said = service.run("ingest", tmp_path / "good.csv", tmp_path / "bad.csv", *MAPPING, expect=2).stderr
+    assert 'bad.csv: --map name names the column "last", which is missing' in said
+    assert "The columns are: number, first, surname. Nothing was stored." in said

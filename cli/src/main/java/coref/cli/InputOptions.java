@@ -1,0 +1,118 @@
+package coref.cli;
+
+import coref.cli.tables.Mapping;
+import coref.cli.tables.TableFormat;
+import coref.cli.tables.TableMentions;
+import coref.inference.batch.FileSource;
+import coref.inference.rounds.Source;
+import coref.model.BadInputException;
+import coref.model.Mention;
+import coref.server.client.Feed;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import picocli.CommandLine.Option;
+
+/** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
+final class InputOptions {
+  static final String FILES =
+      "Mentions: NDJSON, or a table (.csv, .tsv, either with .gz, .parquet).";
+
+  @Option(
+      names = "--map",
+      paramLabel = "FIELD=COLUMN",
+      description =
+          "Which column of a table holds id, type, name, doc, context, revision or an attribute."
+              + " name=first+last joins columns. Other columns are taken by their own names.")
+  Map<String, String> columns = new LinkedHashMap<>();
+
+  @Option(
+      names = "--type",
+      paramLabel = "person|company",
+      description = "The type of every row of a table.")
+  Mention.Type type;
+
+  @Option(
+      names = "--ignore",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "Columns that are no evidence.")
+  List<String> ignored = List.of();
+
+  @Option(names = "--number-rows", description = "For a table without ids: uses FILE:LINE.")
+  boolean numbered;
+
+  @Option(
+      names = "--skip-bad-rows",
+      description = "Leaves out, and reports, rows that make no mention, such as nameless ones.")
+  boolean lenient;
+
+  @Option(names = "--encoding", description = "Of CSV, such as windows-1252. Default: UTF-8.")
+  Charset encoding = StandardCharsets.UTF_8;
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|parquet",
+      description = "For a table whose name does not tell, such as a pipe.")
+  TableFormat format;
+
+  /** An option that would change nothing is a mistake. */
+  void check(List<Path> files) {
+    boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
+    if ((mapped || lenient) && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
+      throw new BadInputException(
+          "--map, --type, --ignore, --number-rows and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
+              .formatted(files.get(0)));
+    }
+  }
+
+  /** The files as {@code ingest} sends them. The notes tell the user how tables were read. */
+  Feed.Format asLines(Consumer<String> notes) {
+    return (file, lines) -> {
+      if (formatOf(file).isEmpty()) {
+        Feed.Format.NDJSON.read(file, lines);
+        return;
+      }
+      try (TableMentions table = open(file, notes)) {
+        while (table.next()) {
+          lines.accept(table.line(), table.number());
+        }
+      }
+    };
+  }
+
+  /** The files as {@code resolve} reads them. A table cannot be cut, so one part reads it all. */
+  Source asSource(List<Path> files, Consumer<String> notes) {
+    Source ndjson = new FileSource(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
+    List<Path> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
+    return (part, parts, consumer) -> {
+      ndjson.read(part, parts, consumer);
+      for (int i = part; i < tables.size(); i += parts) {
+        try (TableMentions table = open(tables.get(i), notes)) {
+          while (table.next()) {
+            consumer.accept(table.mention());
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  private Optional<TableFormat> formatOf(Path file) {
+    return Optional.ofNullable(format).or(() -> TableFormat.of(file));
+  }
+
+  private TableMentions open(Path file, Consumer<String> notes) throws IOException {
+    Mapping mapping = new Mapping(columns, type, ignored, numbered);
+    return TableMentions.open(
+        file, formatOf(file).orElseThrow(), encoding, mapping, lenient, notes);
+  }
+}

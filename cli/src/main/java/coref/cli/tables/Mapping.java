@@ -1,0 +1,15 @@
+package coref.cli.tables;
+
+import coref.model.Mention;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the user has said about a table's columns. The others are taken by their own names.
+ *
+ * @param columns by field or attribute, its column, or several joined by "+"
+ * @param type of every row, or null if a column says
+ * @param numbered whether a row's id is its place in the file
+ */
+public record Mapping(
+    Map<String, String> columns, Mention.Type type, List<String> ignored, boolean numbered) {}

@@ -1,0 +1,150 @@
+package coref.cli.tables;
+
+import coref.model.Mention;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+
+/** Writes mentions with their entities as Parquet. */
+public final class ParquetOutput implements Closeable {
+  private static final String ASSIGNMENT =
+      "required binary id (STRING); required binary entity (STRING);";
+  private static final String BODY =
+      """
+      required binary type (STRING);
+      required binary name (STRING);
+      optional binary doc (STRING);
+      required group attrs (MAP) {
+        repeated group key_value { required binary key (STRING); required binary value (STRING); }
+      }
+      optional binary context (STRING);
+      required int64 revision;
+      """;
+
+  private final MessageType schema;
+  private final ParquetWriter<Group> writer;
+
+  private ParquetOutput(OutputStream out, String columns, Map<String, String> metadata)
+      throws IOException {
+    schema = MessageTypeParser.parseMessageType("message mention {" + columns + "}");
+    writer =
+        ExampleParquetWriter.builder(new Stream(out))
+            .withConf(new PlainParquetConfiguration())
+            .withType(schema)
+            .withExtraMetaData(metadata)
+            .withCompressionCodec(CompressionCodecName.ZSTD)
+            .build();
+  }
+
+  public static boolean isAskedFor(Path file) {
+    return TableFormat.of(file).orElse(null) == TableFormat.PARQUET;
+  }
+
+  /** A table of id and entity. */
+  public static ParquetOutput ofAssignments(OutputStream out) throws IOException {
+    return new ParquetOutput(out, ASSIGNMENT, Map.of());
+  }
+
+  /** A table of whole mentions and their entities. Its metadata names the epoch. */
+  public static ParquetOutput ofMentions(OutputStream out, long epoch) throws IOException {
+    return new ParquetOutput(out, ASSIGNMENT + BODY, Map.of("coref.epoch", Long.toString(epoch)));
+  }
+
+  public void add(String id, String entity) {
+    write(assignment(id, entity));
+  }
+
+  public void add(Mention mention, String entity) {
+    Group row =
+        assignment(mention.id(), entity)
+            .append("type", mention.type().label())
+            .append("name", mention.name())
+            .append("revision", mention.revision());
+    if (mention.doc() != null) {
+      row.add("doc", mention.doc());
+    }
+    if (mention.context() != null) {
+      row.add("context", mention.context());
+    }
+    Group attrs = row.addGroup("attrs");
+    mention.attrs().forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
+    write(row);
+  }
+
+  private Group assignment(String id, String entity) {
+    return new SimpleGroup(schema).append("id", id).append("entity", entity);
+  }
+
+  private void write(Group row) {
+    try {
+      writer.write(row);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+  }
+
+  /** A stream, as the library wants a file: it only ever asks how much it has written. */
+  private static final class Stream extends PositionOutputStream implements OutputFile {
+    private final OutputStream out;
+    private long position;
+
+    Stream(OutputStream out) {
+      this.out = out;
+    }
+
+    @Override
+    public void write(int b) throws IOException {
+      out.write(b);
+      position++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) throws IOException {
+      out.write(bytes, from, length);
+      position += length;
+    }
+
+    @Override
+    public long getPos() {
+      return position;
+    }
+
+    @Override
+    public PositionOutputStream create(long blockSize) {
+      return this;
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite(long blockSize) {
+      return this;
+    }
+
+    @Override
+    public boolean supportsBlockSize() {
+      return false;
+    }
+
+    @Override
+    public long defaultBlockSize() {
+      return 0;
+    }
+  }
+}

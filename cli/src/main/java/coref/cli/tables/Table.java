@@ -1,0 +1,25 @@
+package coref.cli.tables;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Rows of text under named columns, read once. What is malformed throws a BadInputException. */
+interface Table extends Closeable {
+  /**
+   * One row.
+   *
+   * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
+   * @param pairs what Parquet's columns of maps hold, by column
+   */
+  record Row(List<String> cells, Map<Integer, Map<String, String>> pairs) {}
+
+  List<String> columns();
+
+  /** The next row, or null at the end. */
+  Row next() throws IOException;
+
+  /** Where the row last read begins: its line in CSV, and its count from 1 in Parquet. */
+  long number();
+}
