@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -116,15 +117,15 @@ class ModelTest {
     Register register = new Register(4);
     List<Mention> corpus = new ArrayList<>(CORPUS);
     for (int i = 0; i < 50; i++) {
-      corpus.add(company(register.word() + " Ltd", "identifier", "99999999"));
+      corpus.add(company(register.word() + " Ltd", "identifier", "70000001"));
     }
     Model model = Register.fit(corpus);
     Summary one =
         Register.sum(
-            model, Collections.nCopies(300, company("Zenith Ltd", "identifier", "99999999")));
+            model, Collections.nCopies(300, company("Zenith Ltd", "identifier", "70000001")));
     Summary other =
         Register.sum(
-            model, Collections.nCopies(300, company("Nadir Ltd", "identifier", "99999999")));
+            model, Collections.nCopies(300, company("Nadir Ltd", "identifier", "70000001")));
     assertThat(one.gain(other)).isNegative();
   }
 
@@ -132,17 +133,50 @@ class ModelTest {
   void relativesAreStillToldApartAmongBillions() {
     // The sample of a vast corpus: the same mentions, and the count of those that were not kept.
     Sample sample = Register.sample(CORPUS);
-    sample.merge(
-        new ByteWriter()
-            .varint(2_000_000_000L)
-            .varint(1_000_000_000L)
-            .raw(new Sample(1).toBytes(), 2, 18)
-            .toBytes());
+    sample.merge(notKept(2_000_000_000L, 1_000_000_000L));
     Model model = Model.fit(sample, Register::partition);
     String[] all = home("email", "jo@okafor.example", "birth_date", "1950-03-02");
     assertThat(gain(model, person("John Okafor", all), person("John Okafor", all))).isPositive();
     assertThat(gain(model, person("John Okafor", all), person("Mary Okafor", all))).isNegative();
     assertThat(gain(model, person("John Okafor"), person("John Okafor"))).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "30, 1", "3, 2", "3, 3"})
+  void namesakesWithSerialNumbersAndNearBirthDatesStayApart(int bornEachDay, int mentionsOfEach) {
+    int people = 3000;
+    List<Mention> corpus = new ArrayList<>();
+    for (int i = 0; i < people * mentionsOfEach; i++) {
+      corpus.add(serialNamesake("m" + i, i % people, i % people / bornEachDay));
+    }
+    Model model = Register.fit(corpus);
+    int[] entityOf = Register.partition(model, corpus.stream().map(model::summarize).toList());
+    assertThat(Arrays.stream(entityOf).distinct()).hasSize(people);
+  }
+
+  @Test
+  void aNearIdentifierIsEvidenceOnlyWhereItIsNobodysOwn() {
+    // The same numbers: all that there are, or a thin sample of a billion.
+    Sample sample = Register.sample(CORPUS);
+    sample.merge(notKept(3_000_000_000L, 0));
+    Model vast = Model.fit(sample, Register::partition);
+    Mention one = person("John Okafor", "identifier", "418272951");
+    Mention near = person("John Okafor", "identifier", "418372951");
+    Mention far = person("John Okafor", "identifier", "730561184");
+    assertThat(gain(MODEL, one, near)).isGreaterThan(gain(MODEL, one, far) + 5 * Model.NAT);
+    assertThat(gain(vast, one, near)).isEqualTo(gain(vast, one, far)).isNegative();
+  }
+
+  private static Mention serialNamesake(String id, int number, int day) {
+    String born = LocalDate.of(1950, 1, 1).plusDays(day).toString();
+    Map<String, String> attrs = Map.of("birth_date", born, "identifier", "5" + (100_000 + number));
+    return new Mention(id, null, Mention.Type.PERSON, "Maria Okafor", attrs, null);
+  }
+
+  /** A part of a sample that only counts mentions, as if the corpus were that much larger. */
+  private static byte[] notKept(long persons, long companies) {
+    byte[] empty = new Sample(1).toBytes();
+    return new ByteWriter().varint(persons).varint(companies).raw(empty, 2, 18).toBytes();
   }
 
   @Test
@@ -184,7 +218,7 @@ class ModelTest {
       attrs.put("identifier", register.number());
       corpus.add(new Mention(mention.id(), null, mention.type(), mention.name(), attrs, null));
     }
-    Mention one = person("John Okafor", "identifier", "123456789");
+    Mention one = person("John Okafor", "identifier", "418272951");
     Mention other = person("John Okafor", "identifier", "555000111");
     assertThat(gain(MODEL, one, other)).isNegative();
     assertThat(gain(Register.fit(corpus), one, other)).isPositive();

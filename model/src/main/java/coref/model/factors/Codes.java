@@ -7,9 +7,6 @@ final class Codes {
   /** A code is one slip away from some forty others, any of which a stranger may have. */
   private static final int SLIP = Value.units(3.5);
 
-  /** An identifier is all but unique, but where numbers are dealt in order its neighbours exist. */
-  private static final int DENSE = Value.units(1.5 * TraitValues.SUREST);
-
   private Codes() {}
 
   static Link compareDates(Value value, Value leader) {
@@ -44,7 +41,10 @@ final class Codes {
       // Those who register together get neighbouring numbers.
       return new Link(Relation.VARIANT, 0);
     }
-    return slips(a, b, Math.min(2, a.length() / 3), Math.min(value.weight, leader.weight) - DENSE);
+    int evidence = Math.min(value.weights[0], leader.weights[0]);
+    Link link = slips(a, b, Math.min(2, a.length() / 3), evidence);
+    // In a crowded series, a near identifier is as likely another's as any other is.
+    return link.evidence() == 0 ? Link.CONFLICT : link;
   }
 
   private static Link slips(String a, String b, int most, int evidence) {

@@ -15,7 +15,19 @@ public final class Marks {
   /** Lists by how much a family name foretells a given name, since both tell of one origin. */
   public static final long ORIGIN = Hashes.of("\0origin");
 
+  /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
+  public static final long ANY_SERIES = Hashes.of("\0series");
+
+  /** With this many strangers a slip away, a near identifier is no evidence at all. */
+  public static final double CROWDED = 2;
+
   private Marks() {}
+
+  /** Identifiers of one length and beginning. Lists how many strangers are a slip from each. */
+  public static long series(String code) {
+    int beginning = code.length() < 2 ? 0 : code.charAt(0) << 8 | code.charAt(1);
+    return Hashes.of(ANY_SERIES, (long) code.length() << 16 | beginning);
+  }
 
   /** The key for a date of this precision. */
   public static String dateKey(String digits) {

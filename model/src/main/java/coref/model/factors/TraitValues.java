@@ -126,8 +126,12 @@ public final class TraitValues {
 
   private static Value identifier(String code, Weights weights) {
     double unlisted = weights.unique() + 2 * SUREST;
-    return new Value(
-        code, Value.units(weights.rarities().get(Field.token(Marks.IDENTIFIER, code), unlisted)));
+    Rarities rarities = weights.rarities();
+    double whole = rarities.get(Field.token(Marks.IDENTIFIER, code), unlisted);
+    double crowd = rarities.get(Marks.series(code), rarities.get(Marks.ANY_SERIES, 0));
+    // Its one word weighs what a near identifier has in common with it.
+    double near = Math.max(0, whole - 1.5 * SUREST) * (1 - crowd / Marks.CROWDED);
+    return new Value(new String[] {code}, new int[] {Value.units(near)}, Value.units(whole), false);
   }
 
   private static double rarity(String key, String text, Weights weights) {

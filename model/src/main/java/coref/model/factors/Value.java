@@ -116,9 +116,7 @@ public final class Value implements Comparable<Value> {
     for (int i = 0; i < words.length; i++) {
       out.string(words[i]).varint(weights[i]);
     }
-    if (words.length > 1) {
-      out.varint(weight);
-    }
+    out.varint(weight);
   }
 
   static Value read(ByteReader in) {
@@ -130,7 +128,7 @@ public final class Value implements Comparable<Value> {
       words[i] = in.string();
       weights[i] = in.count();
     }
-    return new Value(words, weights, count == 1 ? weights[0] : in.count(), header % 2 == 1);
+    return new Value(words, weights, in.count(), header % 2 == 1);
   }
 
   /** The more telling value first. */

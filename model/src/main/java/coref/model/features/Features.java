@@ -69,13 +69,22 @@ public record Features(
     return birthDate != null || identifier != null;
   }
 
-  /** Without punctuation and leading zeros; null if nothing else is left. */
+  /** Without punctuation and leading zeros; null if nothing else is left, or it is a stand-in. */
   private static String identifier(String value) {
     String code = Words.joined(value);
     int start = 0;
     while (start < code.length() && code.charAt(start) == '0') {
       start++;
     }
-    return start == code.length() ? null : code.substring(start);
+    return start == code.length() || isStandIn(code) ? null : code.substring(start);
+  }
+
+  /**
+   * 99999999 or 123456789. The fit finds other stand-ins, but in a corpus of billions only those
+   * that a hundred thousand entities have.
+   */
+  private static boolean isStandIn(String code) {
+    return code.length() >= 8
+        && ("1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1));
   }
 }

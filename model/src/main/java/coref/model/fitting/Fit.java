@@ -7,7 +7,6 @@ import coref.model.factors.Marks;
 import coref.model.factors.Noise;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
-import coref.model.features.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,20 +33,18 @@ public final class Fit {
     return observations;
   }
 
-  /**
-   * Weights to start from. They take a company's name for one company, and a person's name with n
-   * mentions for up to the square root of n people.
-   */
+  /** Weights to start from, by a guess at how many entities {@linkplain Bearers bear} each name. */
   public Weights guess() {
-    Map<Long, Integer> counts = new HashMap<>();
+    Map<Long, Bearers> names = new HashMap<>();
     long[] labels = new long[observations.size()];
     for (int i = 0; i < labels.length; i++) {
-      labels[i] = Marks.wholeName(observations.get(i).features().name().words(), person);
-      counts.merge(labels[i], 1, Integer::sum);
+      Features features = observations.get(i).features();
+      labels[i] = Marks.wholeName(features.name().words(), person);
+      names.computeIfAbsent(labels[i], name -> new Bearers()).add(features);
     }
-    for (int i = 0; person && i < labels.length; i++) {
-      int people = (int) Math.sqrt(counts.get(labels[i]));
-      labels[i] = Hashes.of(labels[i], Math.floorMod(hint(observations.get(i).features()), people));
+    for (int i = 0; i < labels.length; i++) {
+      int bearer = names.get(labels[i]).which(observations.get(i).features(), person);
+      labels[i] = Hashes.of(labels[i], bearer);
     }
     List<List<Observation>> entities = group(labels);
     // Guessed entities are mixtures, and would seem to have every value. One mention stands for
@@ -76,6 +73,7 @@ public final class Fit {
 
     // The rest is measured with the weights so far.
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
+    Series.list(observations, population, census.rarities());
     Namesakes.list(entities, population, soFar);
     List<Noise> noise = NoiseFit.estimate(observations, examples, soFar);
     return new Weights(person, strangers, against, noise, census.rarities(), fields);
@@ -93,19 +91,6 @@ public final class Fit {
 
   static long score(double nats) {
     return Math.round(nats * Model.NAT);
-  }
-
-  /** Equal for mentions that are likely of one person, given that their names are. */
-  private static long hint(Features features) {
-    String code = features.birthDate() != null ? features.birthDate() : features.identifier();
-    if (code != null) {
-      return Hashes.of(code);
-    }
-    long hash = 0;
-    for (Field field : features.fields()) {
-      hash = Hashes.of(hash, Arrays.hashCode(field.tokens()));
-    }
-    return hash;
   }
 
   private List<List<Observation>> group(long[] labels) {

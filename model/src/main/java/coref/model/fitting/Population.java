@@ -17,13 +17,17 @@ record Population(double entities, double meanSize, double alone, double drawn) 
   /** However many mentions seem to stand alone, the next round must be able to find otherwise. */
   private static final double LEAST_ODDS = 0.1;
 
+  /** Where nobody stands alone, as in two copies of one list, a merge must still need evidence. */
+  private static final double MOST_ODDS = 20;
+
   /**
    * The odds that a mention has an entity to join. Odds above even are taken with caution: that it
    * has one does not make its best candidate the right one.
    */
   double odds() {
     double odds = (1 - alone) / alone;
-    return Math.max(LEAST_ODDS, Math.min(odds, 1 + odds * odds / (2 * odds + 20)));
+    double cautious = Math.min(odds, 1 + odds * odds / (2 * odds + 20));
+    return Math.max(LEAST_ODDS, Math.min(MOST_ODDS, cautious));
   }
 
   static Population of(List<List<Observation>> sample, long corpusSize) {
