@@ -10,11 +10,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -23,7 +26,6 @@ import java.util.zip.GZIPOutputStream;
  *
  * @param publishedAt milliseconds since 1970, for people to read. It decides nothing
  * @param refitRequests how many {@link EpochPointer#refitRequests} have been taken up
- * @param segments for each shard: family by family, and in each the oldest first
  * @param report how the epoch went, for operators and benchmarks
  */
 public record Manifest(
@@ -32,9 +34,8 @@ public record Manifest(
     Cut cut,
     Resolution resolution,
     long refitRequests,
-    List<List<Segment>> segments,
-    EpochReport report)
-    implements Serializable {
+    Stacks stacks,
+    EpochReport report) {
 
   private static final int VERSION = 3;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -56,7 +57,7 @@ public record Manifest(
       Resolution resolution,
       List<List<Segment>> segments,
       EpochReport report) {
-    this(epoch, publishedAt, cut, resolution, 0, segments, report);
+    this(epoch, publishedAt, cut, resolution, 0, new Stacks(segments), report);
   }
 
   /** Epoch 0. */
@@ -66,22 +67,31 @@ public record Manifest(
   }
 
   public Sharding sharding() {
-    return new Sharding(segments.size());
+    return new Sharding(stacks.shards());
   }
 
-  /** The segments of a shard that an export reads. They outlast the others in an old snapshot. */
-  public List<Segment> recordOf(int shard) {
-    return segments.get(shard).stream().filter(one -> one.family() == Family.RECORD).toList();
+  /** Each shard's stack. It may wait for the storage: see {@link Stacks}. */
+  public List<List<Segment>> segments() {
+    return stacks.segments();
   }
 
   /** Compact, and with a checksum: see docs/storage-format.md. */
   public byte[] toBytes() {
+    return pack(out -> segments().forEach(stack -> Segment.write(stack, out)));
+  }
+
+  /** The same with only the name of each stack. */
+  public byte[] toOutline() {
+    return pack(
+        out -> IntStream.range(0, stacks.shards()).forEach(s -> out.fixed64(stacks.name(s))));
+  }
+
+  private byte[] pack(Consumer<ByteWriter> ofShards) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(packed)) {
       Head head = new Head(epoch, publishedAt, cut, resolution, refitRequests, report);
       ByteWriter out = new ByteWriter().varint(VERSION).bytes(JSON.writeValueAsBytes(head));
-      out.varint(segments.size());
-      segments.forEach(stack -> Segment.write(stack, out));
+      ofShards.accept(out.varint(stacks.shards()));
       gzip.write(out.toBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -90,6 +100,20 @@ public record Manifest(
   }
 
   public static Manifest fromBytes(byte[] bytes) throws IOException {
+    return unpack(
+        bytes,
+        in -> new Stacks(Stream.generate(() -> Segment.read(in)).limit(in.count()).toList()));
+  }
+
+  /** A manifest whose segments are fetched when they are first asked for. */
+  public static Manifest fromOutline(byte[] bytes, Stacks.Source segments) throws IOException {
+    return unpack(
+        bytes,
+        in -> new Stacks(LongStream.generate(in::fixed64).limit(in.count()).toArray(), segments));
+  }
+
+  private static Manifest unpack(byte[] bytes, Function<ByteReader, Stacks> ofShards)
+      throws IOException {
     ByteReader in;
     try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
       in = new ByteReader(gzip.readAllBytes());
@@ -104,17 +128,13 @@ public record Manifest(
               + ". Use the build that wrote it");
     }
     Head head = JSON.readValue(in.bytes(), Head.class);
-    List<List<Segment>> segments = new ArrayList<>();
-    for (int left = in.count(); left > 0; left--) {
-      segments.add(Segment.read(in));
-    }
     return new Manifest(
         head.epoch,
         head.publishedAt,
         head.cut,
         head.resolution,
         head.refitRequests,
-        List.copyOf(segments),
+        ofShards.apply(in),
         head.report);
   }
 }

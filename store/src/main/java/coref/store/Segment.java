@@ -26,6 +26,11 @@ public record Segment(
     return left;
   }
 
+  /** The segments that an export reads. They outlast the others in an old snapshot. */
+  public static List<Segment> recordOf(List<Segment> stack) {
+    return stack.stream().filter(one -> one.family == Family.RECORD).toList();
+  }
+
   public static void write(List<Segment> stack, ByteWriter out) {
     out.varint(stack.size());
     long previous = 0;

@@ -8,6 +8,7 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.NodeConfig;
 import coref.store.Manifest;
+import coref.store.Stacks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -95,6 +96,11 @@ final class LatestEpoch implements AutoCloseable {
     return cached != null ? cached : sessions().call(session -> manifest(session, epoch));
   }
 
+  /** Spares the distributor reading back what it has written. */
+  void published(Manifest manifest) {
+    manifests.put(manifest.epoch(), manifest);
+  }
+
   private synchronized CompletableFuture<Reading> round() {
     if (round == null || round.isDone()) {
       CompletableFuture<Reading> begun = new CompletableFuture<>();
@@ -138,32 +144,40 @@ final class LatestEpoch implements AutoCloseable {
     if (cached != null) {
       return completedFuture(cached);
     }
-    return HedgedSessions.read(session, Pointer.manifestZnode(epoch))
-        .thenApply(bytes -> manifests.computeIfAbsent(epoch, absent -> parse(bytes)));
+    return HedgedSessions.read(session, Pointer.outlineZnode(epoch))
+        .thenApply(bytes -> manifests.computeIfAbsent(epoch, absent -> parse(epoch, bytes)));
   }
 
   /** Publishes epoch 0 of a new cluster. Whoever is first decides the number of shards. */
   private CompletableFuture<Code> found(ZooKeeper session) {
-    byte[] empty = Manifest.empty(node.shards(), System.currentTimeMillis()).toBytes();
+    Manifest empty = Manifest.empty(node.shards(), System.currentTimeMillis());
     var unusedParent = HedgedSessions.commit(session, create("/coref", new byte[0]));
     return HedgedSessions.commit(
         session,
         create(Pointer.ZNODE, new Pointer(0, 0, false).toBytes()),
         create(Pointer.REFITS, new byte[0]),
         create(Pointer.MANIFESTS, new byte[0]),
-        create(Pointer.manifestZnode(0), empty));
+        create(Pointer.manifestZnode(0), empty.toBytes()),
+        create(Pointer.OUTLINES, new byte[0]),
+        create(Pointer.outlineZnode(0), empty.toOutline()));
   }
 
   static Op create(String znode, byte[] bytes) {
     return Op.create(znode, bytes, OPEN_ACL_UNSAFE, PERSISTENT);
   }
 
-  private static Manifest parse(byte[] bytes) {
+  private Manifest parse(long epoch, byte[] outline) {
     try {
-      return Manifest.fromBytes(bytes);
+      return Manifest.fromOutline(outline, () -> stacksOf(epoch));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Stacks stacksOf(long epoch) throws IOException {
+    String znode = Pointer.manifestZnode(epoch);
+    return Manifest.fromBytes(sessions().call(session -> HedgedSessions.read(session, znode)))
+        .stacks();
   }
 
   /** Opened on first use: executors never read the pointer. */

@@ -11,10 +11,16 @@ import coref.model.ByteWriter;
 record Pointer(long epoch, long oldest, boolean moving) {
   static final String ZNODE = "/coref/pointer";
   static final String MANIFESTS = "/coref/manifests";
+  static final String OUTLINES = "/coref/outlines";
   static final String REFITS = "/coref/refits";
 
   static String manifestZnode(long epoch) {
     return MANIFESTS + "/" + epoch;
+  }
+
+  /** What every gateway reads of a manifest. */
+  static String outlineZnode(long epoch) {
+    return OUTLINES + "/" + epoch;
   }
 
   byte[] toBytes() {

@@ -15,8 +15,9 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.data.Stat;
 
 /**
- * The epoch pointer is a znode, and each retained manifest is another. Every change is one
- * transaction, which checks that the caller still leads and that the pointer is as it was read.
+ * The epoch pointer is a znode, and each retained manifest is two: whole, and in outline. Every
+ * change is one transaction, which checks that the caller still leads and that the pointer is as it
+ * was read.
  */
 final class ZooKeeperPointer implements EpochPointer {
   /** A tenth more than a lease, for clocks that run at different rates. */
@@ -83,7 +84,9 @@ final class ZooKeeperPointer implements EpochPointer {
     waitOutLeases();
     commitAsLeader(
         set(new Pointer(next.epoch(), now.oldest(), false), stat.getVersion() + 1),
-        LatestEpoch.create(znode, manifest));
+        LatestEpoch.create(znode, manifest),
+        LatestEpoch.create(Pointer.outlineZnode(next.epoch()), next.toOutline()));
+    latest.published(next);
   }
 
   /** Never between the two steps of a publish, whose second step it would make fail. */
@@ -97,6 +100,7 @@ final class ZooKeeperPointer implements EpochPointer {
       List<Op> ops = new ArrayList<>();
       for (; oldest < target && ops.size() < RETIRE_AT_ONCE; oldest++) {
         ops.add(Op.delete(Pointer.manifestZnode(oldest), -1));
+        ops.add(Op.delete(Pointer.outlineZnode(oldest), -1));
       }
       ops.add(set(new Pointer(now.epoch(), oldest, now.moving()), version++));
       commitAsLeader(ops.toArray(Op[]::new));

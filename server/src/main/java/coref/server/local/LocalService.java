@@ -63,7 +63,7 @@ public final class LocalService implements AutoCloseable {
     parts.register(storage::close);
     SegmentFolder segments = new SegmentFolder(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
-    ShardServer server = new ShardServer(segments);
+    ShardServer server = new ShardServer(segments, storage.pointer());
     parts.register(server::close);
     Site site = new Site(storage, segments);
     PoolWorkers workers = new PoolWorkers(site, settings.threads);

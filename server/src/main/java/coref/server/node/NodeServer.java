@@ -24,6 +24,7 @@ import coref.server.shards.ShardRead;
 import coref.server.shards.ShardServer;
 import coref.store.Manifest;
 import coref.store.Segment;
+import coref.store.Stacks;
 import coref.store.Storage;
 import coref.store.answers.Shards;
 import coref.store.segment.SegmentFolder;
@@ -68,7 +69,9 @@ public final class NodeServer implements Deployment {
     CuratorFramework curator = ZooKeepers.connect(node);
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
-    server = new ShardServer(new SegmentFolder(node.segments(), storage.blobs()), loop);
+    server =
+        new ShardServer(
+            new SegmentFolder(node.segments(), storage.blobs()), storage.pointer(), loop);
     reads = new HedgedReads(loop, node.id(), SUSPICION);
     neighbours = new Neighbours(loop, node.secret(), cluster::members);
     backlog = new SharedBacklog(node.id(), this::backlogOf);
@@ -159,7 +162,7 @@ public final class NodeServer implements Deployment {
   public Shards shards(Manifest snapshot, boolean bulk) {
     return (epoch, shard, request) -> {
       ShardRead read = ShardRead.of(snapshot, shard, bulk, request);
-      if (read.segments().isEmpty()) {
+      if (read.stack() == Stacks.EMPTY) {
         return server.answer(read);
       }
       return reads.read(

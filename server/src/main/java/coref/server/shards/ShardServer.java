@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.EventLoop;
 import coref.server.Pool;
+import coref.store.EpochPointer;
 import coref.store.Manifest;
 import coref.store.Segment;
+import coref.store.Stacks;
 import coref.store.answers.ShardAnswers;
 import coref.store.segment.SegmentFolder;
 import coref.store.segment.ShardView;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,7 +33,8 @@ public final class ShardServer implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
 
   private final SegmentFolder folder;
-  private final Map<List<Segment>, Opened> views = new HashMap<>();
+  private final EpochPointer pointer;
+  private final Map<Key, Opened> views = new HashMap<>();
   private final Pool loading = Pool.yielding("load", 8);
   private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
   private final Reader forQueries;
@@ -43,28 +47,34 @@ public final class ShardServer implements AutoCloseable {
     CompletableFuture<byte[]> call(Callable<byte[]> read);
   }
 
+  /** A stack by its name: all of it, or only the record. */
+  private record Key(long stack, boolean record) {}
+
   /** Guarded by the server's lock. */
   private static final class Opened {
     final CompletableFuture<ShardView> view;
+    final CompletableFuture<List<Segment>> stack;
     int users;
     long lastUsed;
 
-    Opened(CompletableFuture<ShardView> view) {
+    Opened(CompletableFuture<List<Segment>> stack, CompletableFuture<ShardView> view) {
+      this.stack = stack;
       this.view = view;
     }
   }
 
   /** A server for gateways in this process alone. Its replies come on the threads that read. */
-  public ShardServer(SegmentFolder folder) {
-    this(folder, pool -> pool::call);
+  public ShardServer(SegmentFolder folder, EpochPointer pointer) {
+    this(folder, pointer, pool -> pool::call);
   }
 
   /** A node's server. Its replies to queries come on the event loop, and together if they can. */
-  public ShardServer(SegmentFolder folder, EventLoop loop) {
-    this(folder, pool -> new Convoys(loop, pool)::call);
+  public ShardServer(SegmentFolder folder, EpochPointer pointer, EventLoop loop) {
+    this(folder, pointer, pool -> new Convoys(loop, pool)::call);
   }
 
-  private ShardServer(SegmentFolder folder, Function<Pool, Reader> through) {
+  private ShardServer(SegmentFolder folder, EpochPointer pointer, Function<Pool, Reader> through) {
+    this.pointer = pointer;
     this.folder = folder;
     this.forQueries = through.apply(queries);
     var unused = sweeper.scheduleWithFixedDelay(this::sweep, 5, 5, SECONDS);
@@ -73,38 +83,64 @@ public final class ShardServer implements AutoCloseable {
   public CompletableFuture<byte[]> answer(ShardRead read) {
     Reader reader = read.bulk() ? streams::call : forQueries;
     return using(
-        read.segments(),
+        new Key(read.stack(), read.bulk()),
+        () -> stackOf(read),
         view -> reader.call(() -> ShardAnswers.answer(view, read.generation(), read.request())));
+  }
+
+  private List<Segment> stackOf(ShardRead read) throws IOException {
+    if (read.stack() == Stacks.EMPTY) {
+      return List.of();
+    }
+    return pointer
+        .at(read.epoch())
+        .filter(snapshot -> snapshot.stacks().name(read.shard()) == read.stack())
+        .orElseThrow(() -> new IOException("epoch " + read.epoch() + " is not retained"))
+        .segments()
+        .get(read.shard());
   }
 
   /** Completes once these segments can be read, and keeps them for a while. */
   public CompletableFuture<Void> load(List<Segment> segments) {
-    return using(segments, view -> CompletableFuture.completedFuture(null));
+    return load(Stacks.nameOf(segments), () -> segments);
   }
 
   /** The same for these shards of a snapshot. */
   public CompletableFuture<Void> load(Manifest snapshot, Collection<Integer> shards) {
     return CompletableFuture.allOf(
         shards.stream()
-            .map(shard -> load(snapshot.segments().get(shard)))
+            .map(shard -> load(snapshot.stacks().name(shard), () -> snapshot.segments().get(shard)))
             .toArray(CompletableFuture[]::new));
   }
 
+  private CompletableFuture<Void> load(long name, Callable<List<Segment>> stack) {
+    return using(new Key(name, false), stack, view -> CompletableFuture.completedFuture(null));
+  }
+
   private <T> CompletableFuture<T> using(
-      List<Segment> segments, Function<ShardView, CompletableFuture<T>> work) {
-    Opened opened = acquire(segments);
+      Key key, Callable<List<Segment>> stack, Function<ShardView, CompletableFuture<T>> work) {
+    Opened opened = acquire(key, stack);
     // A copy, since a caller that times out must not complete the future that releases the view.
     return opened.view.thenCompose(work).whenComplete((result, e) -> release(opened)).copy();
   }
 
-  private synchronized Opened acquire(List<Segment> segments) {
-    Opened opened = views.get(segments);
+  private synchronized Opened acquire(Key key, Callable<List<Segment>> lookUp) {
+    Opened opened = views.get(key);
     if (opened == null || opened.view.isCompletedExceptionally()) {
-      opened = new Opened(loading.call(() -> folder.open(segments)));
-      views.put(segments, opened);
+      Opened whole = views.get(new Key(key.stack, false));
+      CompletableFuture<List<Segment>> stack =
+          whole == null || whole.stack.isCompletedExceptionally()
+              ? loading.call(lookUp)
+              : whole.stack;
+      opened = new Opened(stack, stack.thenCompose(segments -> open(key, segments)));
+      views.put(key, opened);
     }
     opened.users++;
     return opened;
+  }
+
+  private CompletableFuture<ShardView> open(Key key, List<Segment> stack) {
+    return loading.call(() -> folder.open(key.record ? Segment.recordOf(stack) : stack));
   }
 
   private synchronized void release(Opened opened) {

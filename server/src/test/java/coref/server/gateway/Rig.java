@@ -100,7 +100,7 @@ final class Rig implements Deployment, AutoCloseable {
     this.folder = folder;
     files = LocalStorage.open(folder, SHARDS);
     segments = new SegmentFolder(folder.resolve("segments"), files.blobs());
-    server = new ShardServer(segments);
+    server = new ShardServer(segments, files.pointer());
     Site site = new Site(files, segments);
     workers = new PoolWorkers(site, 2);
     epochs = new EpochLoop(site, workers, next -> awaitRelease(), EpochLoop.Settings.DEFAULT);
@@ -131,7 +131,7 @@ final class Rig implements Deployment, AutoCloseable {
     }
     server.close();
     emptyFolder = new SegmentFolder(folder.resolve("empty"), files.blobs());
-    server = new ShardServer(emptyFolder);
+    server = new ShardServer(emptyFolder, files.pointer());
   }
 
   private void publish() {

@@ -90,7 +90,7 @@ final class EpochBuilder {
         cut,
         built.resolution(),
         refitRequests,
-        built.segments(),
+        built.stacks(),
         report);
   }
 

@@ -384,7 +384,7 @@ final class EpochLoopTest {
     clock.incrementAndGet();
     collector.collect();
     Set<Long> expected = new HashSet<>(blobsOf(epochs[1], epochs[2], epochs[3]));
-    expected.add(epochs[0].recordOf(0).get(0).blob());
+    expected.add(Segment.recordOf(epochs[0].segments().get(0)).get(0).blob());
     assertThat(storedBlobs()).isEqualTo(expected);
     assertThat(pointer().at(1)).contains(epochs[0]);
   }
