@@ -1,7 +1,12 @@
 package coref.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.model.factors.Ties;
+import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * That two mentions, given by their ids in either order, name the same entity or different ones.
@@ -38,9 +43,47 @@ public record Decision(Kind kind, String first, String second) {
     }
   }
 
+  public List<String> mentions() {
+    return List.of(first, second);
+  }
+
+  /** The one of its mentions that is not this. */
+  public String other(String mention) {
+    return mention.equals(first) ? second : first;
+  }
+
   /** What the {@linkplain Summary#tie summary} of one of its two mentions carries of it. */
   public long tie(String mention) {
     long pair = Hashes.of(Hashes.of(first), Hashes.of(second));
     return Ties.end(pair, kind == Kind.SAME, mention.equals(first));
+  }
+
+  /**
+   * What the API calls it. It spells the decision out, so it is known before any snapshot has it.
+   */
+  public String id() {
+    byte[] both = (first + '\n' + second).getBytes(UTF_8);
+    return kind.label().charAt(0) + Base64.getUrlEncoder().withoutPadding().encodeToString(both);
+  }
+
+  /** The decision with this {@link #id}, if the text is one. */
+  public static Optional<Decision> withId(String id) {
+    try {
+      String[] both =
+          new String(Base64.getUrlDecoder().decode(id.substring(1)), UTF_8).split("\n", 2);
+      Decision decision =
+          new Decision(id.startsWith("s") ? Kind.SAME : Kind.DIFFERENT, both[0], both[1]);
+      return decision.id().equals(id) ? Optional.of(decision) : Optional.empty();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | BadInputException e) {
+      return Optional.empty();
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(kind == Kind.SAME ? 1 : 0).string(first).string(second);
+  }
+
+  public static Decision readFrom(ByteReader in) {
+    return new Decision(in.varint() == 1 ? Kind.SAME : Kind.DIFFERENT, in.string(), in.string());
   }
 }

@@ -1,13 +1,18 @@
 package coref.store;
 
+import coref.inference.decisions.Ruling;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Checked mentions in their binary form, back to back: one entry of the ingest log. */
+/**
+ * One entry of the ingest log: checked mentions in their binary form, back to back. Or else one
+ * ruling, after a zero byte, with which no mention begins. The log counts it as a mention.
+ */
 public record Batch(int mentions, byte[] bytes) {
   private static final int TARGET_BYTES = 256 << 10;
 
@@ -31,7 +36,17 @@ public record Batch(int mentions, byte[] bytes) {
     return batches;
   }
 
-  public void forEach(Consumer<Mention> consumer) {
+  public static Batch of(Ruling ruling) {
+    ByteWriter out = new ByteWriter().varint(0);
+    ruling.writeTo(out);
+    return new Batch(1, out.toBytes());
+  }
+
+  public void forEach(Consumer<Mention> consumer, Consumer<Ruling> rulings) {
+    if (bytes.length > 0 && bytes[0] == 0) {
+      rulings.accept(Ruling.readFrom(new ByteReader(Arrays.copyOfRange(bytes, 1, bytes.length))));
+      return;
+    }
     for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       consumer.accept(Mention.readFrom(in));
     }

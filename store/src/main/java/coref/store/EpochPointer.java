@@ -40,6 +40,12 @@ public interface EpochPointer {
   /** How many refits were ever asked for. A manifest says how many of them it has taken up. */
   long refitRequests() throws IOException;
 
+  /**
+   * A number from 1 on that is higher than any returned before this call began, at any node. It
+   * puts the analysts' rulings in order, which the streams of the log do not.
+   */
+  long nextTicket() throws IOException;
+
   /** Another distributor has taken over. */
   final class DeposedException extends Exception {
     private static final long serialVersionUID = 1L;

@@ -61,7 +61,7 @@ public abstract class StorageContract {
             stream,
             from.of(stream).entries(),
             to.of(stream).entries(),
-            batch -> batch.forEach(mention -> ids.add(mention.id())));
+            batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
       }
     }
     return ids;
@@ -210,5 +210,14 @@ public abstract class StorageContract {
     storage.pointer().requestRefit();
     reopen();
     assertThat(storage.pointer().refitRequests()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void ticketsRiseThroughARestart() throws Exception {
+    long first = storage.pointer().nextTicket();
+    long second = storage.pointer().nextTicket();
+    reopen();
+    assertThat(first).isPositive();
+    assertThat(second).isStrictlyBetween(first, storage.pointer().nextTicket());
   }
 }

@@ -156,6 +156,7 @@ final class LatestEpoch implements AutoCloseable {
         session,
         create(Pointer.ZNODE, new Pointer(0, 0, false).toBytes()),
         create(Pointer.REFITS, new byte[0]),
+        create(Pointer.TICKETS, new byte[0]),
         create(Pointer.MANIFESTS, new byte[0]),
         create(Pointer.manifestZnode(0), empty.toBytes()),
         create(Pointer.OUTLINES, new byte[0]),

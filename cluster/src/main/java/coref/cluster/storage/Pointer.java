@@ -14,6 +14,9 @@ record Pointer(long epoch, long oldest, boolean moving) {
   static final String OUTLINES = "/coref/outlines";
   static final String REFITS = "/coref/refits";
 
+  /** Its version is the last ticket that was given out. */
+  static final String TICKETS = "/coref/tickets";
+
   static String manifestZnode(long epoch) {
     return MANIFESTS + "/" + epoch;
   }

@@ -120,6 +120,12 @@ final class ZooKeeperPointer implements EpochPointer {
     return refits == null ? 0 : refits.getVersion();
   }
 
+  @Override
+  public long nextTicket() throws IOException {
+    latest.read();
+    return ZooKeepers.call(() -> curator.setData().forPath(Pointer.TICKETS)).getVersion();
+  }
+
   private Pointer readAsLeader(Stat stat) throws IOException, DeposedException {
     // The transaction also brings this session's voter up to date.
     commitAsLeader();

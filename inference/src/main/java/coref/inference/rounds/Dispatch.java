@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.decisions.Tied;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Change;
 import coref.inference.rows.Ids;
@@ -48,7 +49,8 @@ record Dispatch(Context context) implements Stage {
             arrivals.add(Arrival.of(handle, summary));
           } else {
             Assignment now = lookup.assignment(handle);
-            Revision.withdraw(now, handle, model.summarize(change.replaced()), mail);
+            long[] ties = Tied.release(shard, handle, tally);
+            Revision.withdraw(now, handle, model.summarize(change.replaced()).tie(ties), mail);
             if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < mostRevised) {
               Revision.place(now.entity(), handle, summary, mail);
             } else {

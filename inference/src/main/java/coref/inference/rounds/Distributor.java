@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.decisions.Decisions;
 import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
@@ -36,16 +37,17 @@ public final class Distributor {
    * @throws OverflowException if the source has to be taken in shares
    */
   public Outcome advance(Pipeline workers, Resolution previous, Source source, boolean refit) {
-    long read = new Read(source, settings.mostBytes()).runOn(workers);
+    Tally totals = new Read(source, settings.mostBytes()).runOn(workers);
     long epoch = previous.epoch() + 1;
     State state =
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
     Stage admit = new Admit(previous.generation(), settings.mostBytes());
     // If the model is sure to stay, mentions are summarized in the task that admits them.
     boolean stays =
-        previous.model() != null && !Refitting.isCheap(previous, previous.mentions() + read);
-    Tally totals =
-        Admit.runOn(workers, stays ? admit.then(new Dispatch(context(epoch, state))) : admit);
+        previous.model() != null
+            && !Refitting.isCheap(previous, previous.mentions() + totals.get(Read.READ));
+    totals.add(
+        Admit.runOn(workers, stays ? admit.then(new Dispatch(context(epoch, state))) : admit));
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
     if (mentions == 0) {
       return new Outcome(previous, totals, List.of());
@@ -56,9 +58,12 @@ public final class Distributor {
           given == null
               ? refitting.beforeSearch(workers, previous, state, size, refit)
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
-      workers.run(new Dispatch(context(epoch, state)));
+      totals.add(workers.run(new Dispatch(context(epoch, state))));
     }
     List<Tally> rounds = Rounds.search(workers, context(epoch, state), state.review());
+    if (Decisions.arePending(totals) && Decisions.judge(workers, state.generation(), totals)) {
+      rounds.addAll(Rounds.regroup(workers, context(epoch, state)));
+    }
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());
@@ -79,7 +84,9 @@ public final class Distributor {
             restless,
             state.refit(),
             restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
-            size.companies());
+            size.companies(),
+            previous.decisions() + totals.get(Decisions.STANDING),
+            previous.contradicted() + totals.get(Decisions.CONTRADICTED));
     return new Outcome(resolution, totals, rounds);
   }
 

@@ -85,7 +85,10 @@ record Gather(Context context, Slice review) implements Stage {
   }
 
   private static void revisit(long id, LongPredicate probes, Owner owner) {
-    owner.sample(SuperEntity.of(id, List.of(owner.load(id)), probes), Sampler::reconsiderAll);
+    StoredEntity entity = owner.load(id);
+    if (entity != null) { // A decision may have retired it after it was left restless.
+      owner.sample(SuperEntity.of(id, List.of(entity), probes), Sampler::reconsiderAll);
+    }
   }
 
   private static void resolve(long home, List<Arrival> arrivals, Owner owner) {

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.decisions.Tied;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Change;
 import coref.inference.rows.Ids;
@@ -14,6 +15,7 @@ import coref.inference.stage.Tally;
 import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.Model;
+import coref.model.Summary;
 
 /**
  * Summarizes mentions under a new model, for the same entities in the other generation's tables:
@@ -49,15 +51,17 @@ record Mirror(Context context, Slice slice, boolean dispatched) implements Stage
           }
           Mention replaced = changed == null ? null : Change.fromRow(changed).replaced();
           Assignment mirrored = mirror.assignment(handle);
+          long[] oldTies = changed == null ? null : Tied.before(shard, handle);
           if (mirrored == null
               ? turn <= last
-              : replaced != null || mirrored.entity() != assignment.entity()) {
+              : replaced != null || oldTies != null || mirrored.entity() != assignment.entity()) {
             Mention now = replaced == null || dispatched ? live.mention(handle) : replaced;
+            long[] ties = Tied.now(shard, handle);
             if (mirrored != null) {
-              Revision.withdraw(
-                  mirrored, handle, model.summarize(replaced == null ? now : replaced), mail);
+              Summary old = model.summarize(replaced == null ? now : replaced);
+              Revision.withdraw(mirrored, handle, old.tie(oldTies == null ? ties : oldTies), mail);
             }
-            bundles.add(assignment, handle, model.summarize(now));
+            bundles.add(assignment, handle, model.summarize(now).tie(ties));
           }
           return true;
         });

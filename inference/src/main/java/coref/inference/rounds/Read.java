@@ -1,5 +1,7 @@
 package coref.inference.rounds;
 
+import coref.inference.decisions.Decisions;
+import coref.inference.decisions.Submit;
 import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -15,11 +17,14 @@ import java.util.Arrays;
  * that is sent far more than its share is noticed here, before it has to fetch it all.
  */
 record Read(Source source, long mostBytes) implements Stage {
-  private static final String READ = "read";
+  /** About what a ruling may bring to one shard: two mentions and their entities. */
+  private static final long RULING_BYTES = 8 << 10;
+
+  static final String READ = "read";
   private static final String EXCESS = "excess for shard ";
 
-  /** Runs the stage, and returns how many mentions are on their way. */
-  long runOn(Workers workers) {
+  /** Runs the stage, whose tally says how many mentions are on their way. */
+  Tally runOn(Workers workers) {
     Tally tally = workers.run(this);
     tally
         .sums()
@@ -29,7 +34,10 @@ record Read(Source source, long mostBytes) implements Stage {
                 throw new OverflowException(bytes + " bytes of mentions are in " + name);
               }
             });
-    return tally.get(READ);
+    if (tally.get(Decisions.RULINGS) > Math.max(1, mostBytes / RULING_BYTES)) {
+      throw new OverflowException(tally.get(Decisions.RULINGS) + " rulings are for one shard");
+    }
+    return tally;
   }
 
   @Override
@@ -47,7 +55,8 @@ record Read(Source source, long mostBytes) implements Stage {
           mail.send(Channels.MENTIONS, key).fixed64(key).bytes(body.toBytes());
           bytesTo[sharding.shardOf(key)] += body.size();
           read[0]++;
-        });
+        },
+        ruling -> Submit.keep(ruling, shard, tally));
     tally.add(READ, read[0]);
     long fair = (Arrays.stream(bytesTo).sum() + mostBytes / 2) / sharding.shards();
     for (int to = 0; to < bytesTo.length; to++) {

@@ -37,6 +37,16 @@ final class Rounds {
     return search.rounds;
   }
 
+  /** Carries out the docket's orders, and searches on from there. */
+  static List<Tally> regroup(Pipeline workers, Context context) {
+    Rounds search = new Rounds(workers, context);
+    search.rounds.add(new Tally());
+    search.run(new Lift(context));
+    search.run(new Regroup(context));
+    search.followEdges();
+    return search.rounds;
+  }
+
   private void followEdges() {
     while (true) {
       if (!isWorthwhile()) {

@@ -1,7 +1,9 @@
 package coref.inference.rounds;
 
+import coref.inference.decisions.Ruling;
 import coref.model.Mention;
 import java.io.Serializable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
@@ -9,18 +11,37 @@ public interface Source extends Serializable {
   /** Reads one of {@code parts} shares, the same each time. Together they hold every mention. */
   void read(int part, int parts, Consumer<Mention> consumer);
 
-  /** One of so many sources that together hold this one's mentions, dealt one by one. */
+  /** The same, with the analysts' rulings among them, if it has any. */
+  default void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
+    read(part, parts, mentions);
+  }
+
+  /** One of so many sources that together hold what this one does, dealt one by one. */
   default Source share(long index, long of) {
-    return (part, parts, consumer) -> {
-      long[] dealt = {part};
-      read(
-          part,
-          parts,
-          mention -> {
-            if (dealt[0]++ % of == index) {
-              consumer.accept(mention);
-            }
-          });
+    return (WithRulings)
+        (part, parts, mentions, rulings) -> {
+          long[] dealt = {part};
+          BooleanSupplier ours = () -> dealt[0]++ % of == index;
+          read(part, parts, onlyIf(ours, mentions), onlyIf(ours, rulings));
+        };
+  }
+
+  private static <T> Consumer<T> onlyIf(BooleanSupplier wanted, Consumer<T> consumer) {
+    return item -> {
+      if (wanted.getAsBoolean()) {
+        consumer.accept(item);
+      }
     };
+  }
+
+  /** A source that may have rulings. */
+  interface WithRulings extends Source {
+    @Override
+    void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings);
+
+    @Override
+    default void read(int part, int parts, Consumer<Mention> consumer) {
+      read(part, parts, consumer, ruling -> {});
+    }
   }
 }

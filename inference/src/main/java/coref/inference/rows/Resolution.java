@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * @param refit the refit under way, or null
  * @param mentionsWhenSettled how many mentions the last settled resolution had
  * @param companies how many of the mentions are of companies
+ * @param decisions how many of the analysts' decisions stand
+ * @param contradicted how many of those are contradicted
  */
 public record Resolution(
     long epoch,
@@ -26,10 +28,13 @@ public record Resolution(
     long restless,
     Refit refit,
     long mentionsWhenSettled,
-    long companies)
+    long companies,
+    long decisions,
+    long contradicted)
     implements Serializable {
 
-  public static final Resolution EMPTY = new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0);
+  public static final Resolution EMPTY =
+      new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0);
 
   /**
    * A saved model: its version, where it is kept, how many mentions it was fitted to, and how many

@@ -13,7 +13,9 @@ import coref.inference.rows.Lookup;
 import coref.inference.rows.Members;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Sharding;
+import coref.model.Decision;
 import coref.model.Mention;
+import coref.model.factors.Ties;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +30,11 @@ final class Audit {
 
   /** Returns each mention's entity. */
   static Map<String, Long> of(Resolver resolver, Map<String, Mention> expected) {
+    return of(resolver, expected, Set.of());
+  }
+
+  static Map<String, Long> of(
+      Resolver resolver, Map<String, Mention> expected, Set<Decision> standing) {
     Resolution resolution = resolver.resolution();
     Map<String, Long> entityOf = new HashMap<>();
     Map<Long, Set<Long>> holders = new HashMap<>();
@@ -43,7 +50,8 @@ final class Audit {
             assertThat(mention.type()).isEqualTo(mentions.get(0).type());
             assertThat(entityOf.put(mention.id(), entity)).as("a second entity").isNull();
           }
-          scores.add(People.score(resolver.model(), mentions));
+          scores.add(
+              People.score(resolver.model(), mentions) + scoreOf(standing, entity, entityOf));
           checkAssignments(entity, resolver);
           Lookup home = resolver.at(entity);
           byte[] row = home.rows().get(home.tables().entities(), entity);
@@ -61,6 +69,13 @@ final class Audit {
     assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
     holders.forEach((key, entities) -> checkBlock(key, entities, resolver));
     return entityOf;
+  }
+
+  private static long scoreOf(Set<Decision> standing, Long entity, Map<String, Long> entityOf) {
+    return standing.stream()
+        .filter(one -> one.mentions().stream().map(entityOf::get).allMatch(entity::equals))
+        .mapToLong(one -> one.kind() == Decision.Kind.SAME ? Ties.WEIGHT : -Ties.WEIGHT)
+        .sum();
   }
 
   /** The entity that an id leads to. */

@@ -1,5 +1,6 @@
 package coref.store.epoch;
 
+import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Source;
 import coref.model.Mention;
 import coref.store.Cut;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The mentions between two cuts of the ingest log, shared out by entries. */
-record LogSource(List<Stretch> stretches) implements Source {
+record LogSource(List<Stretch> stretches) implements Source.WithRulings {
   /** A stream's entries from first up to end, and how many mentions they hold. */
   record Stretch(long stream, long first, long end, long mentions) implements Serializable {
     /** Where to divide it so that about this many of its mentions come before. */
@@ -43,7 +44,7 @@ record LogSource(List<Stretch> stretches) implements Source {
   }
 
   @Override
-  public void read(int part, int parts, Consumer<Mention> consumer) {
+  public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
     long total = stretches.stream().mapToLong(Stretch::mentions).sum();
     long before = 0;
     for (Stretch stretch : stretches) {
@@ -54,7 +55,7 @@ record LogSource(List<Stretch> stretches) implements Source {
           Site.current()
               .storage()
               .log()
-              .read(stretch.stream, first, end, batch -> batch.forEach(consumer));
+              .read(stretch.stream, first, end, batch -> batch.forEach(mentions, rulings));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

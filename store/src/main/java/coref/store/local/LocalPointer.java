@@ -16,6 +16,7 @@ final class LocalPointer implements EpochPointer {
   private volatile Manifest latest;
   private volatile long oldest;
   private volatile long refitRequests;
+  private long tickets;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
   LocalPointer(Path folder, int shards, boolean mayBeNew) throws IOException {
@@ -39,6 +40,9 @@ final class LocalPointer implements EpochPointer {
     }
     if (Files.exists(refitFile())) {
       refitRequests = Long.parseLong(Files.readString(refitFile()).strip());
+    }
+    if (Files.exists(ticketFile())) {
+      tickets = Long.parseLong(Files.readString(ticketFile()).strip());
     }
   }
 
@@ -103,6 +107,12 @@ final class LocalPointer implements EpochPointer {
     return refitRequests;
   }
 
+  @Override
+  public synchronized long nextTicket() throws IOException {
+    Durable.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
+    return ++tickets;
+  }
+
   private Manifest read(long epoch) throws IOException {
     byte[] bytes = Files.readAllBytes(fileOf(epoch));
     try {
@@ -118,5 +128,9 @@ final class LocalPointer implements EpochPointer {
 
   private Path refitFile() {
     return folder.resolve("refit-requests");
+  }
+
+  private Path ticketFile() {
+    return folder.resolve("tickets");
   }
 }

@@ -105,7 +105,8 @@ final class ScriptedCorpus implements AutoCloseable {
     writes.clear();
     changes.clear();
     Resolution resolution =
-        new Resolution(1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0);
+        new Resolution(
+            1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0);
     Directory.update(workers, resolution);
     workers.endEpoch();
     manifest =

@@ -107,7 +107,19 @@ final class EpochLoopTest {
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
     Resolution next =
         new Resolution(
-            0, previous.mentions() + totals.get("read"), 0, 0, 0, null, 0, restless, null, 0, 0);
+            0,
+            previous.mentions() + totals.get("read"),
+            0,
+            0,
+            0,
+            null,
+            0,
+            restless,
+            null,
+            0,
+            0,
+            0,
+            0);
     return new Distributor.Outcome(next, totals, List.of());
   }
 

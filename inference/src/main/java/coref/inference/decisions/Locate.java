@@ -1,0 +1,45 @@
+package coref.inference.decisions;
+
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the docket what each summoned mention is, and where. */
+record Locate(int generation) implements Stage {
+  record Located(String id, long handle, boolean person, long entity) {
+    static List<Located> receive(Mail mail) {
+      List<Located> all = new ArrayList<>();
+      mail.receive(
+          Decisions.LOCATED,
+          in -> all.add(new Located(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
+      return all;
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Lookup lookup = new Lookup(shard, Tables.of(generation));
+    mail.receive(Decisions.TO_LOCATE, in -> locate(in.string(), lookup, mail));
+  }
+
+  private static void locate(String id, Lookup lookup, Mail mail) {
+    long handle = lookup.handleOf(id);
+    Assignment assignment = lookup.assignment(handle);
+    // A gateway lets no unknown mention through. Even so, one must not stop the epochs.
+    if (assignment != null) {
+      boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
+      mail.send(Decisions.LOCATED, Docket.HOME)
+          .string(id)
+          .fixed64(handle)
+          .varint(person ? 1 : 0)
+          .fixed64(assignment.entity());
+    }
+  }
+}

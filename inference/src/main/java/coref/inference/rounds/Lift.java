@@ -1,0 +1,66 @@
+package coref.inference.rounds;
+
+import coref.inference.decisions.Order;
+import coref.inference.decisions.Tied;
+import coref.inference.hierarchy.Part;
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.Summary;
+
+/**
+ * Carries out the docket's orders: each mention sends its host its summary with the old ties and
+ * with the new, and its entity goes there too. So a sealed mention is reached like any other.
+ */
+record Lift(Context context) implements Stage {
+  /** A mention that is taken out of its entity, and put into a group. */
+  record Lifted(long entity, int group, Revision out, Revision in) {
+    /** By host. */
+    static Groups<Lifted> receive(Mail mail) {
+      Groups<Lifted> lifted = new Groups<>();
+      mail.receive(
+          Channels.LIFTED,
+          in -> {
+            long host = in.fixed64();
+            long handle = in.fixed64();
+            Assignment from = Assignment.fromRow(in.bytes());
+            lifted.add(
+                host,
+                new Lifted(
+                    from.entity(),
+                    in.count(),
+                    new Revision(true, handle, from.page(), in.bytes()),
+                    new Revision(false, handle, Ids.NONE, in.bytes())));
+          });
+      return lifted;
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Lookup lookup = new Lookup(shard, context.tables());
+    Order.receive(
+        mail,
+        order -> {
+          Summary summary = context.model().summarize(lookup.mention(order.handle()));
+          long[] old = Tied.replace(shard, order.handle(), order.ties());
+          mail.send(Channels.LIFTED, order.host())
+              .fixed64(order.host())
+              .fixed64(order.handle())
+              .bytes(lookup.assignment(order.handle()).toRow())
+              .varint(order.group())
+              .bytes(Part.pack(summary.tie(old)))
+              .bytes(Part.pack(summary.tie(order.ties())));
+        });
+    Order.Escort.receive(
+        mail,
+        escort ->
+            mail.send(Channels.ESCORTS, escort.host())
+                .fixed64(escort.entity())
+                .bytes(shard.get(context.tables().entities(), escort.entity())));
+  }
+}
