@@ -15,8 +15,9 @@ from pathlib import Path
 from . import planted, runs
 from .analysis import report
 from .clients.workload import Load
-from .faults import catalogue
+from .faults import catalogue, timetable
 from .lab import sandbox
+from .lab.cluster import BACKLOG
 from .record import Record
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -58,12 +59,22 @@ def _parser():
     local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
     local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
+    local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; large-epoch needs 3000 or more")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 
     remote = command("remote", _remote, "checks a running service; the admin or write token is in COREF_TOKEN", [run])
     remote.add_argument("urls", nargs="+", help="every node")
     remote.add_argument("--seconds", type=float, default=120, help="how long the clients run")
     remote.add_argument("--retention", type=int, default=600, help="the service's setting, in seconds")
+    remote.add_argument("--gone", type=int, default=0, help="how many nodes you will destroy for good")
+
+    strike = command("strike", _strike, "runs one node of a real cluster, and strikes it when a timetable says so")
+    strike.add_argument("url", help="this machine's node")
+    strike.add_argument("node", nargs="+", help="the command that runs it, after --")
+    strike.add_argument("--first", type=float, required=True, help="Unix time of the first fault, the same for all")
+    strike.add_argument("--plan", default=",".join(timetable.PLAN), help="the faults, with commas between")
+    strike.add_argument("--period", type=float, default=100, help="seconds from one fault to the next")
+    strike.add_argument("--hold", type=float, default=60, help="seconds that each lasts")
 
     analyse = command("analyse", _analyse, "judges a record again")
     analyse.add_argument("folder", type=Path)
@@ -90,14 +101,26 @@ def _local(arguments):
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed)
+    return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, backlog=arguments.backlog)
 
 
 def _remote(arguments):
+    urls = [url.rstrip("/") for given in arguments.urls for url in given.split(",")]
+    return _run(runs.remote, arguments, urls=urls, token=_token(), retention=arguments.retention, gone=arguments.gone)
+
+
+def _strike(arguments):
+    plan = arguments.plan.split(",")
+    if unknown := set(plan) - set(timetable.PLAN):
+        raise SystemExit(f"--plan has {sorted(unknown)}; expected some of {timetable.PLAN}.")
+    machine = timetable.Machine(arguments.url, _token(), arguments.node)
+    timetable.follow(machine, plan, arguments.first, arguments.period, arguments.hold)
+
+
+def _token():
     if "COREF_TOKEN" not in os.environ:
         raise SystemExit("Set COREF_TOKEN to the service's write or admin token.")
-    urls = [url.rstrip("/") for given in arguments.urls for url in given.split(",")]
-    return _run(runs.remote, arguments, urls=urls, token=os.environ["COREF_TOKEN"], retention=arguments.retention)
+    return os.environ["COREF_TOKEN"]
 
 
 def _planted(arguments):

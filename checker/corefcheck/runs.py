@@ -16,11 +16,11 @@ LAST_FAULT = "lose-all-segments"
 """So that the last snapshot is read from what is durable, and not from the nodes' copies of it."""
 
 
-def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, seconds=math.inf):
+def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, patience, seconds=math.inf):
     """Injects the faults of the plan in turn, and starts none after `seconds`."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with Cluster(coref, record.folder, nodes, sandboxed) as cluster:
+    with Cluster(coref, record.folder, nodes, sandboxed, backlog) as cluster:
         workload = Workload(Api(record, cluster.token), coref, load, seed, patience)
         scene = Scene(cluster, workload, patience)
         if not wait_for(cluster.ready, patience):
@@ -48,7 +48,7 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, patience, second
     security.secrets_in_logs(cluster, record)
 
 
-def remote(record, coref, load, *, seed, urls, token, retention, patience, seconds):
+def remote(record, coref, load, *, seed, urls, token, retention, gone, patience, seconds):
     """Runs the clients for that long. Faults are for others to inject, and to heal in the end."""
     workload = Workload(Api(record, token), coref, load, seed, patience)
     workload.start(urls, retention)
@@ -57,4 +57,4 @@ def remote(record, coref, load, *, seed, urls, token, retention, patience, secon
         time.sleep(min(10, left))
         silent = [url for url in urls if workload.writers.acknowledged_at.get(url, 0) < record.now() - 5]
         print(f"{record.now():7.1f} s  epoch {workload.readers.newest}; acknowledging nothing: {silent}", flush=True)
-    workload.finish(some_may_be_gone=True)
+    workload.finish(gone)

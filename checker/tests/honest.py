@@ -47,7 +47,7 @@ class HonestRecord:
         self.read("backlog", "backlog", 3, body={"gateway": "g", "waiting": 0})
         self.mention("a in 3", 3, A_REVISED, "e1")
         found = [{"id": "e1", "type": "person", "size": 2, "score": 100}]
-        self.read("search", "search", 3, query={"name": "Ana", "type": "person"}, body={"entities": found})
+        self.read("search", "search", 3, id="a", query={"name": "Ana", "type": "person"}, body={"entities": found})
         conflict = {"id": "b", "revision": 0, "kept": Version.of(B), "rejected": Version.of(B_RIVAL)}
         self.read("conflicts", "conflicts", 3, listing="conflicts", body={"conflicts": [conflict], "next": None})
         self.stream("assignments 3", "assignments", 3, "a\te1\nb\te1\nc\te2\n")

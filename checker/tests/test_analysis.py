@@ -235,6 +235,14 @@ class Answers(AnalysisTest):
         self.record["search"]["query"]["type"] = "company"
         self.noticed_by(answers.searches_are_ordered_and_filtered)
 
+    def test_a_search_that_misses_the_very_name(self):
+        self.record["search"]["id"] = "c"
+        self.noticed_by(answers.searches_find_the_very_name)
+
+    def test_an_entity_that_changes_its_id_for_nothing(self):
+        self.record.stream("assignments 2", "assignments", 2, "a\te1\nb\te1\nc\te7\n")
+        self.noticed_by(answers.unchanged_entities_keep_their_ids)
+
     def test_a_repeat_listed_as_a_conflict(self):
         self.record["conflicts"]["body"]["conflicts"][0].update(
             id="a", kept=Version.of(A_REVISED), rejected=Version.of(A)

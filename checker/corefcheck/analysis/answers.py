@@ -5,6 +5,7 @@ import collections
 from ..record import Version
 from .history import Violation
 
+SEARCH_PAGE = 10
 ALWAYS_ALLOWED = {None, 200, 503}
 ALSO_ALLOWED = {
     "ingest": {429},
@@ -68,6 +69,14 @@ def entity_ids_keep_answering(history):
             )
 
 
+def unchanged_entities_keep_their_ids(history):
+    for (_, before), (stream, after) in history.consecutive_partitions():
+        ids = {members: entity for entity, members in before.items()}
+        for entity, members in after.items():
+            if ids.get(members, entity) != entity:
+                yield Violation("entity-ids", f"{ids[members]} became {entity}, with the same mentions", stream.event)
+
+
 def searches_are_ordered_and_filtered(history):
     for exchange in history.answers("search"):
         entities = exchange["body"]["entities"]
@@ -76,6 +85,25 @@ def searches_are_ordered_and_filtered(history):
             yield Violation("api", f"a search is out of order or repeats an entity: {scores}", exchange)
         if any(entity["type"] != exchange["query"].get("type", entity["type"]) for entity in entities):
             yield Violation("api", "a search gives another type than was asked for", exchange)
+
+
+def searches_find_the_very_name(history):
+    """Judged for mentions that were only ever sent with one body, since a search does not say which it saw."""
+    bodies = collections.Counter(version.id for version in {v for write in history.writes for v in write["versions"]})
+    searches = collections.defaultdict(list)
+    for exchange in history.answers("search"):
+        searches[exchange["epoch"]].append(exchange)
+    held = set()
+    for epoch, sightings, _ in history.by_epoch():
+        held.update(sighting.id for sighting in sightings if sighting.version is not None)
+        entities = {sighting.id: sighting.entity for sighting in sightings if sighting.entity}
+        for search in searches[epoch]:
+            wanted = search["id"]
+            if wanted not in held or bodies[wanted] > 1:
+                continue
+            found = [entity["id"] for entity in search["body"]["entities"] if entity["score"] == 100]
+            if not found or (len(found) < SEARCH_PAGE and entities.get(wanted, found[0]) not in found):
+                yield Violation("search", f"the name of {wanted!r}, in {entities.get(wanted)}, finds {found}", search)
 
 
 def conflicts_are_real(history):
@@ -99,6 +127,8 @@ CHECKS = [
     answers_name_their_epoch,
     acknowledgements_count_the_mentions,
     entity_ids_keep_answering,
+    unchanged_entities_keep_their_ids,
     searches_are_ordered_and_filtered,
+    searches_find_the_very_name,
     conflicts_are_real,
 ]

@@ -161,6 +161,19 @@ class History:
             streams = [(stream, self.read(stream)) for stream in self.streams if stream.epoch == epoch]
             yield epoch, [*self.sightings.get(epoch, []), *(s for _, lines in streams for s in lines)], streams
 
+    def consecutive_partitions(self):
+        """Pairs of (stream, each entity's mentions), wherever the assignments of two epochs in a row were read."""
+        streams = {stream.epoch: stream for stream in self.streams if stream.op == "assignments"}
+        for epoch, stream in streams.items():
+            if earlier := streams.get(epoch - 1):
+                yield (earlier, self._partition(earlier)), (stream, self._partition(stream))
+
+    def _partition(self, stream):
+        members = collections.defaultdict(list)
+        for line in self.read(stream):
+            members[line.entity].append(line.id)
+        return {entity: frozenset(ids) for entity, ids in members.items()}
+
     @functools.cached_property
     def last_versions(self):
         """The version of each mention in the last snapshot, or None if that could not be read."""

@@ -16,6 +16,7 @@ PROMISES = [
     "conflicts",
     "retention",
     "entity-ids",
+    "search",
     "api",
     "overload",
     "security",

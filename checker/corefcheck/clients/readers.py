@@ -20,7 +20,7 @@ class Readers:
             self.latest: 20,
             self._mention: 42,
             self._entity: 14,
-            self._search: 12,
+            self.search: 12,
             self._snapshot: 7,
             self._backlog: 4.5,
         }
@@ -74,7 +74,7 @@ class Readers:
                 rng, url, "entity", "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200]), 6, id=wanted
             )
 
-    def _search(self, rng, url):
+    def search(self, rng, url):
         if not self._writers.sent:
             return
         mention = self._writers.pick(rng)
@@ -82,7 +82,7 @@ class Readers:
             "name": mention["name"],
             **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
         }
-        self._api.call(url, "search", "/v1/search?" + urlencode(query), query=query)
+        self._api.call(url, "search", "/v1/search?" + urlencode(query), query=query, id=mention["id"])
 
     def _pages(self, rng, url, op, path, limit, pages, **notes):
         """Follows a cursor, each page at another node. Whether the listing reached its end."""

@@ -12,6 +12,8 @@ from .readers import Readers
 from .writers import Writers
 
 WRITE_EVERY = 0.4
+LAST_SEARCHES = 300
+"""The last snapshot is known in full, so each of these can be judged."""
 
 
 @dataclass(frozen=True)
@@ -74,16 +76,18 @@ class Workload:
     def remove_node(self, url):
         self.urls.remove(url)
 
-    def finish(self, some_may_be_gone=False):
-        """With all faults healed: stops the clients, waits for the search to settle, and reads everything."""
+    def finish(self, gone=0):
+        """With all faults healed: stops the clients, waits for the search to settle, and reads everything.
+
+        `gone` nodes were destroyed for good, and are not asked.
+        """
         self._stopped.set()
         for thread in self._threads:
             thread.join()
-        if some_may_be_gone:
-            # Nodes that are gone for good would cost a time-out at every turn.
-            left = [url for url in self.urls if status_of(url, "/healthz")] or self.urls
-            print(f"Taken for gone: {[url for url in self.urls if url not in left]}", flush=True)
-            self.urls[:] = left
+        if gone:
+            left = wait_for(lambda: self._answering(len(self.urls) - gone), self._patience)
+            self.record.probe("progress", left, f"no more than {gone} nodes are gone")
+            self.urls[:] = left or self.urls
         last = wait_for(self._quiet_snapshot, self._patience)
         if not self.record.probe(
             "progress", last, "after the last write, epochs come until one is settled, and then stop"
@@ -99,7 +103,16 @@ class Workload:
         }
         for name, reading in readings.items():
             self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
+        for url in self.urls:
+            answers = wait_for(lambda url=url: self._latest([url]), self._patience)
+            self.record.probe("progress", answers, f"{url} answers in the end")
+        for _ in range(LAST_SEARCHES):
+            self.readers.search(rng, rng.choice(self.urls))
         self.record.add("last", epoch=epoch)
+
+    def _answering(self, at_least):
+        left = [url for url in self.urls if status_of(url, "/healthz")]
+        return left if len(left) >= at_least else None
 
     def _quiet_snapshot(self):
         """A settled snapshot that must hold all that was acknowledged, and that no other follows."""
@@ -141,6 +154,8 @@ class Workload:
         began = time.monotonic()
         for what in rng.choice([["assignments"], ["assignments", "assignments"], ["assignments", "mentions"]]):
             self.readers.stream(rng, what, epoch)
+        if epoch > 0 and rng.random() < 0.5:
+            self.readers.stream(rng, "assignments", epoch - 1)
         # Streams of a large snapshot must not become most of the load.
         self._stopped.wait(min(30, 3 * (time.monotonic() - began)))
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from . import abuse, operations, outages, security, storage
+from . import abuse, limping, operations, outages, security, storage
 
 
 class Kind(NamedTuple):
@@ -20,7 +20,7 @@ def _outages():
         yield f"pause-{role}", Kind(partial(outages.outage, harm=outages.pause_role, role=role))
         yield f"block-{role}", Kind(partial(outages.outage, harm=outages.block_role, role=role), "namespaces")
     yield "kill-supervisor", Kind(partial(outages.outage, harm=outages.kill_role, role="supervisor"))
-    harms = {"kill": outages.kill_node, "pause": outages.pause_node}
+    harms = {"kill": outages.kill_node, "stop": outages.stop_node, "pause": outages.pause_node}
     harms.update(cut=outages.cut_node, deafen=outages.deafen_node, mute=outages.mute_node)
     for verb, harm in harms.items():
         for role in ("node", "zookeeper-leader", "distributor"):
@@ -41,6 +41,13 @@ KINDS = {
     "two-at-once": Kind(outages.two_at_once),
     "split": Kind(outages.split, "namespaces"),
     "broken-link": Kind(outages.broken_link, "namespaces"),
+    "restart-while-cut-off": Kind(outages.restart_while_cut_off, "namespaces"),
+    "crash-loop": Kind(outages.crash_loop),
+    "kill-successors": Kind(outages.kill_successors),
+    "lossy-node": Kind(limping.lossy_node, "namespaces"),
+    "flapping-node": Kind(limping.flapping_node, "namespaces"),
+    "slow-node": Kind(limping.slow_node),
+    "large-epoch": Kind(operations.large_epoch, "a larger --backlog"),
     "only-two-left": Kind(outages.only_two_left),
     "only-two-bookies": Kind(outages.only_two_bookies),
     "kill-all": Kind(outages.kill_all),
@@ -57,11 +64,15 @@ KINDS = {
     "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
+    "power-loss-while-recovering": Kind(storage.power_loss_while_recovering, "loop devices"),
+    "power-loss-while-refilling": Kind(storage.power_loss_while_refilling, "loop devices"),
+    "all-disks-full": Kind(storage.all_disks_full, "loop devices"),
     "full-disk": Kind(storage.full_disk, "loop devices"),
     "slow-disk": Kind(storage.slow_disk, "loop devices"),
     "clocks-apart": Kind(operations.clocks_apart, "libfaketime"),
     "add-and-drain": Kind(operations.add_and_drain),
     "add-and-drain-zookeeper-leader": Kind(partial(operations.add_and_drain, role="zookeeper-leader")),
+    "drain-interrupted": Kind(operations.drain_interrupted),
     "refit-and-kill": Kind(operations.refit_and_kill),
     "overload": Kind(abuse.overload),
     "slow-requests": Kind(abuse.slow_requests),
@@ -77,6 +88,7 @@ def lacking(name, cluster):
         "namespaces": cluster.network.can_cut,
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
+        "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
         "six nodes": len(cluster.nodes) >= 6,
     }
     return None if has[KINDS[name].needs] else KINDS[name].needs

@@ -1,11 +1,17 @@
 """What operators do under load: adding and draining nodes, refitting, and getting clocks wrong."""
 
 import glob
+import itertools
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from ..clients.api import status_of
+from .moments import await_moment
+from .outages import cut_node, kill_node, pause_node
 
+LARGE_EPOCH = 2500
+"""Mentions for each shard."""
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 
 
@@ -19,8 +25,7 @@ def add_and_drain(scene, role=None):
         scene.workload.add_node(added.url)
         scene.expect_progress(cluster.nodes)
     with scene.fault([leaving], what="drained"):
-        command = [*leaving.on_node, *cluster.coref, "cluster", "drain", "--dir", leaving.folder]
-        drain = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        drain = subprocess.Popen(_drain(scene, leaving), stdout=subprocess.DEVNULL)
         try:
             scene.expect("the node is drained", lambda: drain.poll() is not None)
         finally:
@@ -29,6 +34,27 @@ def add_and_drain(scene, role=None):
         scene.workload.remove_node(leaving.url)
         cluster.remove(leaving)
     scene.expect_copies()
+
+
+def drain_interrupted(scene):
+    """The node dies while it drains, comes back, and is put back in service."""
+    node = scene.any_holder()
+    scene.expect_copies()
+    with subprocess.Popen(_drain(scene, node), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as drain:
+        try:
+            scene.expect("the node drains", lambda: any(n["draining"] for n in scene.cluster.status().get("nodes", [])))
+            time.sleep(scene.rng.uniform(0, 3))
+        finally:
+            drain.kill()
+    with kill_node(scene, node, None), scene.fault([node]):
+        scene.outlast(node)
+    undo = [*_drain(scene, node), "--undo"]
+    scene.expect("the drain is undone", lambda: subprocess.run(undo, capture_output=True).returncode == 0)
+    scene.expect_copies()
+
+
+def _drain(scene, node):
+    return [*node.on_node, *scene.cluster.coref, "cluster", "drain", "--dir", node.folder]
 
 
 def refit_and_kill(scene):
@@ -40,6 +66,21 @@ def refit_and_kill(scene):
     with scene.fault([node]):
         scene.outlast(node)
     node.start()
+    scene.expect("the refit ends", lambda: scene.cluster.status().get("snapshot", {}).get("refitting") is False)
+
+
+def large_epoch(scene):
+    """A large epoch is run in another way than the small ones that steady clients bring about. A node is lost in it."""
+    writers, cluster = scene.workload.writers, scene.cluster
+    batches = [writers.new_batch(scene.rng, 1000) for _ in range(cluster.shards * LARGE_EPOCH // 1000)]
+    node = scene.holder(scene.rng.choice(["distributor", "node", "node"]))
+    harm = scene.rng.choice([kill_node, pause_node, *([cut_node] if cluster.network.can_cut else [])])
+    await_moment(scene, "mid-round")  # They all arrive during one epoch, and so make the next.
+    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
+        list(pool.map(writers.send, itertools.cycle(n.url for n in cluster.nodes), batches))
+    time.sleep(scene.rng.uniform(0.5, 5))
+    with harm(scene, node, None), scene.fault([node], what=harm.__name__):
+        scene.outlast(node)
 
 
 def clocks_apart(scene):

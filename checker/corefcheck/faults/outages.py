@@ -4,6 +4,7 @@ import contextlib
 import signal
 import time
 
+from ..clients.api import status_of
 from .moments import MOMENTS, await_moment
 
 PROCESS_OF = {"zookeeper-leader": "voter", "node": None}
@@ -16,6 +17,7 @@ def kill_role(scene, node, role):
     scene.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGKILL, process))
     yield
     if role == "supervisor":
+        scene.expect("the children die with their supervisor", node.is_gone)
         node.kill()
         node.start()
 
@@ -46,6 +48,14 @@ def kill_node(_scene, node, _role):
         yield
     finally:
         node.start()
+
+
+@contextlib.contextmanager
+def stop_node(scene, node, _role):
+    node.signal(signal.SIGTERM, "supervisor")
+    yield
+    scene.expect("a node stops on SIGTERM, and leaves no process", node.is_gone)
+    node.start()
 
 
 def pause_node(scene, node, _role):
@@ -79,7 +89,7 @@ def outage(scene, harm, role, moment=None):
     notes = {"roles": leading, "moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
     if harm in CUTS:
         notes.update(minority=[node], under_three=[node])
-    if harm in (kill_node, pause_node, *CUTS):
+    if harm in (kill_node, stop_node, pause_node, *CUTS):
         notes.update(one_node_lost=not brief)
     with harm(scene, node, role), scene.fault([node], **notes):
         time.sleep(seconds)
@@ -116,6 +126,38 @@ def broken_link(scene):
     second = scene.rng.choice(scene.cluster.others(first))
     with scene.cluster.network.dropping(([first], [second]), ([second], [first])), scene.fault([first, second]):
         scene.outlast(first, second)
+
+
+def restart_while_cut_off(scene):
+    """The node has only its disk to go by, and the epoch on that grows old."""
+    node = scene.any_holder()
+    with cut_node(scene, node, None), scene.fault([node], minority=[node], under_three=[node]):
+        node.kill()
+        node.start()
+        scene.outlast(node)
+        scene.expect("it listens", lambda: status_of(node.url, "/healthz") == 200)
+        scene.outlast(node)
+
+
+def crash_loop(scene):
+    """Each kill falls on another step of the node's start, or of its catching up."""
+    node = scene.any_holder()
+    with scene.fault([node]):
+        for _ in range(4):
+            node.kill()
+            node.start()
+            time.sleep(scene.rng.uniform(1, 10))
+
+
+def kill_successors(scene):
+    """Three distributors in a row, each as soon as it is elected."""
+    killed = []
+    with scene.fault(killed):
+        for _ in range(3):
+            node = scene.expect("another is elected", lambda: (n := scene.cluster.distributor()) not in killed and n)
+            time.sleep(scene.rng.uniform(0, 4))
+            node.signal(signal.SIGKILL, "distributor")
+            killed.append(node)
 
 
 def only_two_left(scene):

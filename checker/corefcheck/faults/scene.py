@@ -2,9 +2,10 @@
 
 import contextlib
 import sys
+import threading
 import time
 
-from ..waiting import wait_for
+from ..waiting import spawn, wait_for
 
 
 class Stuck(Exception):
@@ -43,6 +44,22 @@ class Scene:
             times = {"prepared_from": self._prepared_from, "start": start, "end": self.record.now()}
             self.record.add("fault", kind=self.kind, nodes=urls, **times, **{**notes, **lists})
             self._prepared_from = times["end"]
+
+    @contextlib.contextmanager
+    def again_and_again(self, action, pause):
+        done = threading.Event()
+
+        def loop():
+            action()
+            while not done.wait(pause):
+                action()
+
+        thread = spawn(self.record, loop)
+        try:
+            yield
+        finally:
+            done.set()
+            thread.join()
 
     def expect(self, what, condition, promise="progress"):
         value = wait_for(condition, self.patience, every=0.2)
@@ -87,6 +104,10 @@ class Scene:
         if role == "voter":
             return self.rng.choice(self.expect("there are voters", self.cluster.voters))
         return self.rng.choice(self.cluster.nodes)
+
+    def any_holder(self):
+        """A leader of either kind, or any node."""
+        return self.holder(self.rng.choice(["distributor", "zookeeper-leader", "node"]))
 
     def leading_roles(self, node):
         return [role for role in ("distributor", "zookeeper-leader") if self.holder(role) is node]

@@ -3,19 +3,20 @@
 import contextlib
 import shutil
 import signal
-import threading
 import time
 
 from ..lab.sandbox import sh
-from ..waiting import spawn
 from .moments import MOMENTS, await_moment
 
 
 def empty_disk(scene, count=1):
     """Two at once leave one copy of three, and so show that there were three."""
     scene.expect_copies()
-    victims = [scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))]
-    victims += scene.rng.sample(scene.cluster.others(*victims), count - 1)
+    first = scene.any_holder()
+    _empty(scene, [first, *scene.rng.sample(scene.cluster.others(first), count - 1)])
+
+
+def _empty(scene, victims):
     for node in victims:
         node.signal(signal.SIGKILL)
     with scene.fault(victims):
@@ -29,7 +30,7 @@ def empty_disk(scene, count=1):
 
 def old_disk(scene):
     scene.expect_copies()
-    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    node = scene.any_holder()
     copy = _copy_disk(scene, node)
     scene.expect_progress(scene.cluster.nodes, epochs=4)
     node.kill()
@@ -123,9 +124,9 @@ def three_gone_for_good(scene):
         node.start()
 
 
-def power_loss(scene, count=None):
+def power_loss(scene, count=None, moment=None):
     nodes = scene.any_nodes(count or len(scene.cluster.nodes))
-    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
+    moment = await_moment(scene, moment or scene.rng.choice(list(MOMENTS)))
     # Stopped first: a process that sees its disk fail is another fault.
     for node in nodes:
         node.signal(signal.SIGSTOP)
@@ -139,10 +140,45 @@ def power_loss(scene, count=None):
         node.start()
 
 
+def power_loss_while_recovering(scene):
+    power_loss(scene, moment="any")
+    time.sleep(scene.rng.uniform(5, 25))
+    power_loss(scene, moment="any")
+
+
+def power_loss_while_refilling(scene):
+    """A node that is half refilled must not pass for whole: two others lose their disks once it says that it is."""
+    scene.expect_copies()
+    node = scene.any_holder()
+    node.kill()
+    with scene.fault([node]):
+        node.wipe()
+        node.start()
+        scene.expect("its bookie is up", lambda: node.ports_of("bookie"))
+        time.sleep(scene.rng.uniform(0, 4))
+        node.signal(signal.SIGSTOP)
+        node.disk.cut_power()
+        node.kill()
+        node.disk.power_on()
+    node.start()
+    scene.recover()
+    scene.expect_copies()
+    _empty(scene, scene.rng.sample(scene.cluster.others(node), 2))
+
+
+def all_disks_full(scene):
+    with contextlib.ExitStack() as full:
+        for node in scene.cluster.nodes:
+            full.callback(node.disk.unfill)
+            full.enter_context(scene.again_and_again(node.disk.fill, pause=0.2))
+        with scene.fault(scene.cluster.nodes):
+            time.sleep(scene.rng.uniform(10, 30))
+
+
 def full_disk(scene):
-    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    node = scene.any_holder()
     try:
-        with _again_and_again(scene, node.disk.fill, pause=0.2), scene.fault([node]):
+        with scene.again_and_again(node.disk.fill, pause=0.2), scene.fault([node]):
             time.sleep(10)
             scene.outlast(node)
     finally:
@@ -151,32 +187,15 @@ def full_disk(scene):
 
 def slow_disk(scene):
     """The disk stands still for two seconds at a time."""
-    node = scene.holder(scene.rng.choice(["distributor", "zookeeper-leader", "node"]))
+    node = scene.any_holder()
 
     def stall():
         with node.disk.frozen():
             time.sleep(2)
 
-    with _again_and_again(scene, stall, pause=0.1), scene.fault([node]):
+    with scene.again_and_again(stall, pause=0.1), scene.fault([node]):
         time.sleep(5)
         scene.outlast(node)
-
-
-@contextlib.contextmanager
-def _again_and_again(scene, action, pause):
-    done = threading.Event()
-
-    def loop():
-        action()
-        while not done.wait(pause):
-            action()
-
-    thread = spawn(scene.record, loop)
-    try:
-        yield
-    finally:
-        done.set()
-        thread.join()
 
 
 def _copy_disk(scene, node):

@@ -21,7 +21,7 @@ BACKLOG = 1000
 
 
 class Cluster:
-    def __init__(self, coref, folder, size, sandboxed):
+    def __init__(self, coref, folder, size, sandboxed, backlog):
         self.coref = coref
         self.folder = folder
         self.network = Namespaces() if sandboxed else Loopback()
@@ -29,6 +29,8 @@ class Cluster:
         self.secret = secrets.token_hex(32)
         self.token = hmac.new(self.secret.encode(), b"token/admin", hashlib.sha256).hexdigest()
         self._size = size
+        self.shards = 2 * size
+        self.backlog = backlog
         self._numbers = itertools.count(1)
         self.nodes = []
 
@@ -115,10 +117,10 @@ class Cluster:
             "--port": node.port,
             "--seeds": ",".join(seed.address for seed in self.nodes[:5]),
             "--secret-file": self.folder / "secret",
-            "--shards": 2 * self._size,
+            "--shards": self.shards,
             "--cores": 1,
             "--memory": MEMORY_MB,
         }
-        settings = ["--set", f"retention-seconds={RETENTION}", "--set", f"backlog={BACKLOG}"]
+        settings = ["--set", f"retention-seconds={RETENTION}", "--set", f"backlog={self.backlog}"]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
         node.start()

@@ -34,10 +34,14 @@ class Namespaces:
         return host, 7700, ["nsenter", f"--net=/run/netns/{name}"]
 
     @contextlib.contextmanager
-    def dropping(self, *flows):
-        """Loses every packet of each flow: (sending nodes, receiving nodes), and optionally the ports."""
+    def dropping(self, *flows, percent=100):
+        """Loses every packet of each flow: (sending nodes, receiving nodes), and optionally the ports.
+
+        With `percent`, only that share of them, at random.
+        """
         table = f"bridge cut{next(self._cuts)}"
-        rules = "".join(self._rule(*flow) for flow in flows)
+        chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        rules = "".join(f"{self._match(*flow)} {chance} drop\n" for flow in flows)
         sh(
             "nft",
             "-f",
@@ -50,14 +54,12 @@ class Namespaces:
             sh("nft", f"delete table {table}")
 
     @staticmethod
-    def _rule(senders, receivers, ports=()):
+    def _match(senders, receivers, ports=()):
         def among(values):
             return "{ " + ", ".join(map(str, values)) + " }"
 
         to_ports = f"tcp dport {among(ports)}" if ports else ""
-        return (
-            f"ip saddr {among(n.host for n in senders)} ip daddr {among(n.host for n in receivers)} {to_ports} drop\n"
-        )
+        return f"ip saddr {among(n.host for n in senders)} ip daddr {among(n.host for n in receivers)} {to_ports}"
 
     @staticmethod
     def _ip(*commands):

@@ -59,6 +59,9 @@ class Node:
             wait_for(lambda: not self._threads_left(), 60, every=0.05)
         self._process = None
 
+    def is_gone(self):
+        return not self.running and not self._threads_left()
+
     def command_lines(self):
         """By process id, for the node's process group."""
         lines = {}
