@@ -55,7 +55,7 @@ def _parser():
     run.add_argument("--patience", type=int, default=300, help='seconds after which "eventually" has failed')
 
     local = command("local", _local, "starts a cluster on this machine and injects faults", [run])
-    local.add_argument("--nodes", type=int, default=8, help="five or more")
+    local.add_argument("--nodes", type=int, default=8, help="five or more; or 1, for coref serve")
     local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
     local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
@@ -90,6 +90,8 @@ def _parser():
 
 def _local(arguments):
     plan = catalogue.matching(arguments.kinds.split(","))
+    if arguments.nodes == 1:
+        plan = [name for name in plan if name in catalogue.FOR_ONE_PROCESS]
     if arguments.faults:
         plan = catalogue.shuffled(plan, arguments.faults, random.Random(arguments.seed))
     if sandbox.INSIDE not in os.environ:

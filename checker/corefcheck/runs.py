@@ -9,7 +9,7 @@ from .clients.api import Api
 from .clients.workload import Workload
 from .faults import catalogue, security
 from .faults.scene import Scene, Stuck
-from .lab.cluster import RETENTION, Cluster
+from .lab.cluster import RETENTION, Cluster, Served
 from .waiting import wait_for
 
 LAST_FAULT = "lose-all-segments"
@@ -20,7 +20,7 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, patienc
     """Injects the faults of the plan in turn, and starts none after `seconds`."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with Cluster(coref, record.folder, nodes, sandboxed, backlog) as cluster:
+    with (Cluster if nodes > 1 else Served)(coref, record.folder, nodes, sandboxed, backlog) as cluster:
         workload = Workload(Api(record, cluster.token), coref, load, seed, patience)
         scene = Scene(cluster, workload, patience)
         if not wait_for(cluster.ready, patience):

@@ -54,6 +54,12 @@ class Writers:
             self._api.call(url, "latest", "/v1/snapshots/latest")
         return exchange
 
+    def entrust(self, url, batch):
+        """Notes that another program sends the batch from now on: a request in doubt."""
+        now = self._api.record.now()
+        request = {"op": "ingest", "node": url, "path": "/v1/mentions", "batch": batch.number}
+        self._api.record.add("exchange", **request, status=None, start=now, end=now)
+
     def _new(self, rng, size):
         return [mentions.mention(rng, self._prefix, next(self._serials)) for _ in range(size)]
 

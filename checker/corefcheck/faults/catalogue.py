@@ -74,15 +74,20 @@ KINDS = {
     "add-and-drain-zookeeper-leader": Kind(partial(operations.add_and_drain, role="zookeeper-leader")),
     "drain-interrupted": Kind(operations.drain_interrupted),
     "refit-and-kill": Kind(operations.refit_and_kill),
+    "ingest-command-and-kill": Kind(operations.ingest_command_and_kill),
     "overload": Kind(abuse.overload),
     "slow-requests": Kind(abuse.slow_requests),
     "oversized-requests": Kind(abuse.oversized_requests),
     "strangers": Kind(security.strangers),
 }
+FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
+FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]
 
 
 def lacking(name, cluster):
     """What this kind needs and the cluster lacks, or None."""
+    if not cluster.distributed and name not in FOR_ONE_PROCESS:
+        return "a cluster"
     has = {
         "": True,
         "namespaces": cluster.network.can_cut,

@@ -14,9 +14,9 @@ MOMENTS = {
 
 def await_moment(scene, moment):
     """Returns at that moment of an epoch, with its name; or with "any", if the log did not show it."""
-    if moment == "any":
+    if moment == "any" or not scene.cluster.distributed:
         time.sleep(scene.rng.uniform(0, 1))
-        return moment
+        return "any"
     deadline = time.monotonic() + 30
     with (
         contextlib.suppress(FileNotFoundError),

@@ -2,9 +2,12 @@
 
 import glob
 import itertools
+import json
+import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
 
 from ..clients.api import status_of
 from .moments import await_moment
@@ -81,6 +84,29 @@ def large_epoch(scene):
     time.sleep(scene.rng.uniform(0.5, 5))
     with harm(scene, node, None), scene.fault([node], what=harm.__name__):
         scene.outlast(node)
+
+
+def ingest_command_and_kill(scene):
+    """`coref ingest --wait` loses a node under it. When it returns, the newest snapshot holds the whole file."""
+    cluster, record = scene.cluster, scene.record
+    batch = scene.workload.writers.new_batch(scene.rng, 2000)
+    file = cluster.folder / "ingest.ndjson"
+    file.write_bytes(batch.data)
+    node, *others = scene.any_nodes(3)
+    scene.workload.writers.entrust(node.url, batch)
+    command = [*cluster.coref, "ingest", file, "--wait", "--url", ",".join(n.url for n in [node, *others])]
+    environment = {**os.environ, "COREF_TOKEN": cluster.token}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as ingest:
+        try:
+            time.sleep(scene.rng.uniform(0.5, 4))
+            with kill_node(scene, node, None), scene.fault([node]):
+                scene.expect("coref ingest --wait returns", lambda: ingest.poll() is not None)
+        finally:
+            ingest.kill()
+    record.probe("progress", ingest.returncode == 0, "coref ingest --wait succeeds")
+    for line in scene.rng.sample(batch.data.splitlines(), 20):
+        status = status_of(others[0].url, "/v1/mentions/" + quote(json.loads(line)["id"], safe=""), cluster.token)
+        record.probe("fresh", status != 404, f"after coref ingest --wait, the snapshot holds {line}")
 
 
 def clocks_apart(scene):

@@ -84,7 +84,7 @@ class Scene:
         self.expect(
             "every node runs and is ready", lambda: all(n.running for n in self.cluster.nodes) and self.cluster.ready()
         )
-        for node in self.cluster.nodes:
+        for node in self.cluster.nodes if self.cluster.distributed else []:
             self.expect(f"the bookie of {node.name} is up", lambda node=node: node.ports_of("bookie"))
         self.expect_progress(self.cluster.nodes, epochs=1)
 

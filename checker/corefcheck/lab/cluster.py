@@ -21,6 +21,8 @@ BACKLOG = 1000
 
 
 class Cluster:
+    distributed = True
+
     def __init__(self, coref, folder, size, sandboxed, backlog):
         self.coref = coref
         self.folder = folder
@@ -123,4 +125,16 @@ class Cluster:
         }
         settings = ["--set", f"retention-seconds={RETENTION}", "--set", f"backlog={self.backlog}"]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
+        node.start()
+
+
+class Served(Cluster):
+    """`coref serve`: the whole service in one process, on one disk."""
+
+    distributed = False
+
+    def _start(self, node):
+        place = ["--dir", node.folder, "--host", node.host, "--port", node.port]
+        node.command = [*self.coref, "serve", *place, "--retention", RETENTION, "--backlog", self.backlog]
+        node.environment = {"COREF_TOKEN": self.token}
         node.start()
