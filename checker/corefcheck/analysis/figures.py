@@ -63,8 +63,12 @@ def targets(fault):
 
 
 def usual_epoch(history):
-    gaps = [later - earlier for earlier, later in itertools.pairwise(history.first_seen.values())]
-    return statistics.median(gaps) if gaps else 0
+    """The median of the run, or of its start before any fault if that is less: faults must not raise the bar."""
+    first_fault = min((fault["start"] for fault in history.of("fault")), default=math.inf)
+    epochs = list(itertools.pairwise(history.first_seen.values()))
+    calm = [(earlier, later) for earlier, later in epochs if later < first_fault]
+    medians = [statistics.median(later - earlier for earlier, later in some) for some in (epochs, calm) if some]
+    return min(medians, default=0)
 
 
 def _longest_gap(times, start, end, following):

@@ -42,6 +42,7 @@ def analyse(record, outside_faults=()):
             promise: {"count": len(found[promise]), "first": [str(v) for v in found[promise][:EXAMPLES]]}
             for promise in PROMISES
         },
+        "usual_epoch": figures.usual_epoch(history),
         "faults_by_kind": dict(sorted(collections.Counter(fault["kind"] for fault in history.of("fault")).items())),
         "faults": [_judged(history, fault) for fault in history.of("fault")],
     }
@@ -63,6 +64,7 @@ def text(result):
         lines += [_fault_line(fault) for fault in result["faults"]]
         lines += [
             "",
+            f"An epoch usually took {result['usual_epoch']:.1f} s.",
             "Faults by kind: " + ", ".join(f"{kind} {count}" for kind, count in result["faults_by_kind"].items()),
             "",
         ]

@@ -152,7 +152,7 @@ def crash_loop(scene):
 def kill_successors(scene):
     """Three distributors in a row, each as soon as it is elected."""
     killed = []
-    with scene.fault(killed):
+    with scene.fault(scene.cluster.nodes):
         for _ in range(3):
             node = scene.expect("another is elected", lambda: (n := scene.cluster.distributor()) not in killed and n)
             time.sleep(scene.rng.uniform(0, 4))
