@@ -56,7 +56,7 @@ public final class BookieMain {
   private static Ledgers connect(NodeConfig node) {
     while (true) {
       try {
-        return Ledgers.connect(node, Integer.MAX_VALUE);
+        return Ledgers.connect(node, RenewingZooKeeper.FOR_EVER);
       } catch (IOException e) {
         LOG.info("Waiting for ZooKeeper");
       }

@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.BKException;
@@ -55,6 +54,9 @@ public final class Ledgers implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int READ_AT_ONCE = 8;
 
+  /** A request to ZooKeeper outlasts the loss of its leader. */
+  private static final Duration ELECTION = Duration.ofSeconds(9);
+
   private final RenewingZooKeeper zooKeeper;
   private final BookKeeper client;
 
@@ -65,16 +67,16 @@ public final class Ledgers implements AutoCloseable {
 
   /** Fails within seconds if ZooKeeper is out of reach, and so do its calls later. */
   public static Ledgers connect(NodeConfig node) throws IOException {
-    return connect(node, 3);
+    return connect(node, ELECTION);
   }
 
-  /** With requests to ZooKeeper repeated this often. */
-  static Ledgers connect(NodeConfig node, int retries) throws IOException {
-    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, retries);
+  /** With requests to ZooKeeper repeated for this long. */
+  static Ledgers connect(NodeConfig node, Duration patience) throws IOException {
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, patience);
     try {
       return ZooKeepers.call(
           () -> {
-            zooKeeper.waitForConnection();
+            zooKeeper.connect();
             for (String path :
                 List.of(
                     ROOT,
@@ -113,6 +115,8 @@ public final class Ledgers implements AutoCloseable {
     // A silent bookie is replaced after two to three seconds, and avoided for a while.
     settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
     settings.setClientConnectTimeoutMillis(2_000).setReadEntryTimeout(5);
+    // Else a connection outlives a split, and then stalls for as long again while TCP backs off.
+    settings.setTcpUserTimeoutMillis(3_000);
     settings.enableBookieHealthCheck().setBookieHealthCheckInterval(1, SECONDS);
     settings.setBookieErrorThresholdPerInterval(1).setBookieQuarantineTime(10, SECONDS);
     settings.setFirstSpeculativeReadTimeout(400).setMaxSpeculativeReadTimeout(1_000);
@@ -219,17 +223,6 @@ public final class Ledgers implements AutoCloseable {
 
   public Streams streams() {
     return new Streams(zooKeeper);
-  }
-
-  /** Returns as soon as the session is connected to a voter. */
-  public void awaitTouch(Duration limit) throws IOException {
-    long deadline = System.nanoTime() + limit.toNanos();
-    while (!zooKeeper.getState().isConnected()) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new IOException("no ZooKeeper quorum is in reach");
-      }
-      LockSupport.parkNanos(MILLISECONDS.toNanos(20));
-    }
   }
 
   BookKeeper client() {

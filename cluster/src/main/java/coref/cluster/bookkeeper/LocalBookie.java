@@ -20,7 +20,6 @@ import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
-import org.apache.bookkeeper.discover.ZKRegistrationManager;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
@@ -74,7 +73,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
           BookieImpl bookie =
               new BookieImpl(
                   settings,
-                  new ZKRegistrationManager(settings, ledgers.zooKeeper()),
+                  new PromptRegistration(settings, ledgers.zooKeeper()),
                   storage,
                   disk,
                   dirs,
@@ -96,7 +95,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
   private static ServerConfiguration settings(NodeConfig node) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri(Ledgers.METADATA_URI);
-    settings.setZkTimeout(ZooKeepers.SHORT_SESSION_MILLIS);
+
     settings.setAdvertisedAddress(node.address().host()).setAllowLoopback(true);
     // Any name makes it bind the advertised address; without one it binds every interface.
     settings.setListeningInterface("default");

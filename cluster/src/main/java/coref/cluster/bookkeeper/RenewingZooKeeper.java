@@ -3,31 +3,52 @@ package coref.cluster.bookkeeper;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
+import java.time.Duration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
-import org.apache.bookkeeper.zookeeper.BoundExponentialBackoffRetryPolicy;
+import org.apache.bookkeeper.zookeeper.RetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.ZooKeeper;
 
-/** BookKeeper's ZooKeeper client, except that each new session looks the voters up again. */
+/** BookKeeper's ZooKeeper client, with sessions that choose their voter as all of ours do. */
 final class RenewingZooKeeper extends ZooKeeperClient {
+  static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+
   private static final int SESSION_MILLIS = ZooKeepers.SHORT_SESSION_MILLIS;
 
   private final NodeConfig node;
   private final ZooKeeperWatcherBase watchers;
+  private volatile ZooKeeper session;
+  private volatile boolean closed;
 
-  RenewingZooKeeper(NodeConfig node, int retries) throws IOException {
-    this(node, retries, new ZooKeeperWatcherBase(SESSION_MILLIS, false));
+  /** A repeated request waits in the client for its session, so it loads no voter. */
+  private record Retries(Duration patience) implements RetryPolicy {
+    @Override
+    public boolean allowRetry(int attempts, long elapsedMillis) {
+      return elapsedMillis < patience.toMillis();
+    }
+
+    @Override
+    public long nextRetryWaitTime(int attempts, long elapsedMillis) {
+      return 100;
+    }
   }
 
-  private RenewingZooKeeper(NodeConfig node, int retries, ZooKeeperWatcherBase watchers)
+  /** A request that loses its connection is repeated for as long as the patience lasts. */
+  RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
+    this(node, patience, new ZooKeeperWatcherBase(SESSION_MILLIS, false));
+  }
+
+  private RenewingZooKeeper(NodeConfig node, Duration patience, ZooKeeperWatcherBase watchers)
       throws IOException {
     super(
-        ZooKeepers.connectString(node),
+        ZooKeepers.servingVoter(node),
         SESSION_MILLIS,
         watchers,
-        new BoundExponentialBackoffRetryPolicy(100, 500, Integer.MAX_VALUE),
-        new BoundExponentialBackoffRetryPolicy(100, 500, retries),
+        new Retries(FOR_EVER),
+        new Retries(patience),
         NullStatsLogger.INSTANCE,
         /* retryExecThreadCount= */ 1,
         /* rate= */ 0,
@@ -36,8 +57,38 @@ final class RenewingZooKeeper extends ZooKeeperClient {
     this.watchers = watchers;
   }
 
+  /** Call it once. The superclass makes the first session in its own way, so that one is ended. */
+  void connect() throws KeeperException, InterruptedException {
+    exists("/", false);
+    watchers.process(new WatchedEvent(Event.EventType.None, Event.KeeperState.Expired, null));
+    exists("/", false);
+  }
+
+  /** Called again and again until one connects. The superclass would close none of the others. */
   @Override
-  protected ZooKeeper createZooKeeper() throws IOException {
-    return new ZooKeeper(ZooKeepers.connectString(node), SESSION_MILLIS, watchers);
+  protected synchronized ZooKeeper createZooKeeper() throws IOException {
+    if (session == null || !(closed || session.getState().isAlive())) {
+      session = ZooKeepers.session(node, SESSION_MILLIS, watchers, voter -> true);
+    }
+    return session;
+  }
+
+  /** Else the superclass would go on connecting after it was closed. */
+  @Override
+  public void waitForConnection() throws KeeperException, InterruptedException {
+    if (!closed) {
+      super.waitForConnection();
+    }
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    synchronized (this) {
+      closed = true;
+    }
+    super.close();
+    if (session != null) {
+      session.close();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package coref.cluster.bookkeeper;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -57,17 +59,32 @@ public final class Streams {
 
   public CompletableFuture<Stream> create(long id) {
     Stream stream = new Stream(id, Position.START, false, 0);
-    return commit(Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
-        .thenApply(done -> stream);
+    return become(stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT));
   }
 
   /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
   public CompletableFuture<Stream> advance(Stream stream, Position to) {
     Stream next = new Stream(stream.id(), to, false, stream.version() + 1);
-    return commit(
-            Op.setData(path(stream.id()), next.toBytes(), stream.version()),
-            Op.setData(ROOT, EMPTY, -1))
-        .thenApply(done -> next);
+    return become(
+        next,
+        Op.setData(path(stream.id()), next.toBytes(), stream.version()),
+        Op.setData(ROOT, EMPTY, -1));
+  }
+
+  /**
+   * A request that is repeated after a lost connection may be refused for its own first success.
+   */
+  private CompletableFuture<Stream> become(Stream next, Op... ops) {
+    return commit(ops)
+        .thenApply(done -> next)
+        .exceptionallyCompose(
+            refusal ->
+                read(next.id())
+                    .thenCompose(
+                        found ->
+                            found.equals(Optional.of(next))
+                                ? completedFuture(next)
+                                : failedFuture(refusal)));
   }
 
   /** The stream as it will stay, unless it is gone. */

@@ -60,11 +60,16 @@ public final class StatusPort implements AutoCloseable {
       Collection<Address> nodes, Port port, Secret secret, Class<T> type) {
     Map<Address, CompletableFuture<Optional<T>>> asked = new HashMap<>();
     for (Address node : nodes) {
-      asked.put(node, CompletableFuture.supplyAsync(() -> ask(node, port, secret, type), ASKERS));
+      asked.put(node, askSoon(node, port, secret, type));
     }
     Map<Address, T> answers = new HashMap<>();
     asked.forEach((node, answer) -> answer.join().ifPresent(status -> answers.put(node, status)));
     return answers;
+  }
+
+  public static <T> CompletableFuture<Optional<T>> askSoon(
+      Address node, Port port, Secret secret, Class<T> type) {
+    return CompletableFuture.supplyAsync(() -> ask(node, port, secret, type), ASKERS);
   }
 
   public static <T> Optional<T> ask(Address node, Port port, Secret secret, Class<T> type) {

@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import coref.cluster.bookkeeper.Census;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
@@ -28,6 +30,7 @@ public final class Drain implements AutoCloseable {
     this.id = id;
     this.ledgers = Ledgers.connect(via);
     this.curator = ZooKeepers.connect(via);
+    ZooKeepers.call(() -> curator.blockUntilConnected(1, MINUTES));
     this.membership = new Membership(curator);
     this.placements = new Placements(curator);
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
@@ -24,11 +25,17 @@ import org.apache.zookeeper.ZooKeeper;
  */
 final class HedgedSessions implements AutoCloseable {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(100);
-  private static final Duration DEADLINE = Duration.ofMillis(1_500);
+  private static final Duration DEADLINE = Duration.ofMillis(1_800);
+  private static final Duration RETRY_AFTER = Duration.ofMillis(20);
+
+  /** After this long without an answer the node is cut off, and no request is kept waiting. */
+  private static final Duration ELECTION = Duration.ofSeconds(6);
+
   private static final int FIRST_CONNECT_MILLIS = 5_000;
 
   private final List<CuratorFramework> sessions = new ArrayList<>();
   private volatile int preferred;
+  private volatile long answeredNanos = System.nanoTime();
 
   /** Waits a little for a connection, so that the first request need not fail. */
   HedgedSessions(NodeConfig node) throws IOException {
@@ -37,8 +44,31 @@ final class HedgedSessions implements AutoCloseable {
     ZooKeepers.call(() -> sessions.get(0).blockUntilConnected(FIRST_CONNECT_MILLIS, MILLISECONDS));
   }
 
-  /** The first success of a request that is safe to make twice. */
+  /** The first success of a request that is safe to repeat. A short election only delays it. */
   <T> T call(Function<ZooKeeper, CompletableFuture<T>> request) throws IOException {
+    long deadline = System.nanoTime() + DEADLINE.toNanos();
+    while (true) {
+      try {
+        return race(request, deadline);
+      } catch (IOException e) {
+        long now = System.nanoTime();
+        if (!isLostConnection(e)
+            || now - deadline > 0
+            || now - answeredNanos > ELECTION.toNanos()) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_AFTER.toNanos());
+      }
+    }
+  }
+
+  private static boolean isLostConnection(IOException failure) {
+    return failure.getCause() instanceof KeeperException cause && cause.code() != Code.NONODE;
+  }
+
+  private <T> T race(Function<ZooKeeper, CompletableFuture<T>> request, long deadline)
+      throws IOException {
+
     CompletableFuture<T> result = new CompletableFuture<>();
     AtomicInteger failures = new AtomicInteger();
     int first = preferred;
@@ -46,7 +76,7 @@ final class HedgedSessions implements AutoCloseable {
       return Ledgers.await(send(first, request, result, failures), HEDGE_AFTER);
     } catch (IOException lateOrFailed) {
       var unused = send(1 - first, request, result, failures);
-      return Ledgers.await(result, DEADLINE);
+      return Ledgers.await(result, Duration.ofNanos(deadline - System.nanoTime()));
     }
   }
 
@@ -60,11 +90,12 @@ final class HedgedSessions implements AutoCloseable {
     CompletableFuture<T> reply =
         client.isConnected()
             ? request.apply(ZooKeepers.call(client::getZooKeeper))
-            : CompletableFuture.failedFuture(new IOException("No ZooKeeper quorum is in reach"));
+            : CompletableFuture.failedFuture(KeeperException.create(Code.CONNECTIONLOSS));
     return reply.whenComplete(
         (value, failure) -> {
           if (failure == null && result.complete(value)) {
             preferred = session;
+            answeredNanos = System.nanoTime();
           } else if (failure != null && failures.incrementAndGet() == sessions.size()) {
             result.completeExceptionally(failure);
           }

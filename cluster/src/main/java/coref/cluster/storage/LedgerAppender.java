@@ -40,13 +40,8 @@ final class LedgerAppender implements IngestLog.Appender {
   /** Only whole streams are trimmed, so they are kept short. */
   private static final long STREAM_BYTES = 32 << 20;
 
-  /** Enough to replace a silent bookie and a silent voter. */
-  private static final Duration GROUP_DEADLINE = Duration.ofSeconds(6);
-
-  /**
-   * Enough to move to another voter. On the minority side of a split, it is all that clients wait.
-   */
-  private static final Duration RECONNECT = Duration.ofMillis(1_500);
+  /** Enough for an election, and to replace a silent bookie. A new stream might choose it again. */
+  private static final Duration GROUP_DEADLINE = Duration.ofSeconds(9);
 
   private static final long IDLE_SECONDS = 10;
 
@@ -121,7 +116,7 @@ final class LedgerAppender implements IngestLog.Appender {
   private void commitOrFail(List<Append> group) {
     long deadline = System.nanoTime() + GROUP_DEADLINE.toNanos();
     try {
-      ledgers.get().awaitTouch(RECONNECT);
+
       if (!tryCommitToOpenStream(group, deadline)) {
         beginStream(deadline);
         commit(group, deadline);

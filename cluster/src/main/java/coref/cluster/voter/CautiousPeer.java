@@ -32,6 +32,7 @@ final class CautiousPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(CautiousPeer.class);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(15);
   private static final long ASK_AGAIN_MILLIS = 250;
+  private static final int GATHER_TICKS = 5;
 
   private final NodeConfig node;
   private final Secret secret;
@@ -80,13 +81,22 @@ final class CautiousPeer extends QuorumPeer {
     }
   }
 
+  /** An election can end in a winner whom too few follow. It should not wait long for them. */
+  @Override
+  public int getInitLimit() {
+    return caughtUp && getZabState() == ZabState.DISCOVERY ? GATHER_TICKS : super.getInitLimit();
+  }
+
   private void noteLeader(long leader) {
     atLastChange = status(term(), getLastLoggedZxid(), leader);
   }
 
   @Override
   protected Election makeLEStrategy() {
-    Election election = super.makeLEStrategy();
+    boolean lostFollowers = caughtUp && atLastChange.leader() == getMyId();
+    Election election =
+        new ReachableElection(
+            super.makeLEStrategy(), this, this::newestEnsemble, secret, lostFollowers);
     return new Election() {
       @Override
       public Vote lookForLeader() throws InterruptedException {

@@ -3,6 +3,7 @@ package coref.cluster.voter;
 import coref.cluster.node.Absences;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
@@ -15,7 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.admin.ZooKeeperAdmin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ final class Steward {
   private final CautiousPeer peer;
   private final Absences<Address> silentVoters;
   private final Absences<Member> downMembers;
-  private CuratorFramework curator;
+
   private Membership membership;
 
   Steward(NodeConfig node, CautiousPeer peer) {
@@ -48,8 +49,7 @@ final class Steward {
         return;
       }
       if (membership == null) {
-        curator = ZooKeepers.connect(node);
-        membership = new Membership(curator);
+        membership = new Membership(ZooKeepers.connect(node));
       }
       Members members = membership.get();
       forgetLostMembers(members);
@@ -75,13 +75,14 @@ final class Steward {
     Ensemble next = next(now, members, Set.copyOf(silent), silentVoters.tooLong(silent));
     if (!next.equals(now)) {
       LOG.info("Changing the voters from {} to {}", now.byId(), next.byId());
-      ZooKeepers.call(
-          () ->
-              curator
-                  .reconfig()
-                  .withNewMembers(next.servers())
-                  .fromConfig(now.version())
-                  .forEnsemble());
+      ZooKeepers.call(() -> reconfigure(now, next));
+    }
+  }
+
+  private byte[] reconfigure(Ensemble now, Ensemble next) throws Exception {
+    String self = node.address().hostAndPort(Port.VOTER_CLIENT);
+    try (ZooKeeperAdmin admin = new ZooKeeperAdmin(self, ZooKeepers.SESSION_MILLIS, event -> {})) {
+      return admin.reconfigure(null, null, next.servers(), now.version(), null);
     }
   }
 

@@ -19,10 +19,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 final class VoterFolder {
   private static final int SNAPSHOTS_KEPT = 3;
 
-  /**
-   * A silent leader is given up after 3 s (syncLimit). One that can send but not be reached may win
-   * the election again, and is given up after 2.5 s more (connectToLearnerMasterLimit).
-   */
+  /** A silent leader is given up after 3 s (syncLimit). */
   private static final String SETTINGS =
       """
       tickTime=500

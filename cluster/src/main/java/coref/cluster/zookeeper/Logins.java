@@ -29,8 +29,6 @@ public final class Logins extends Configuration {
     // DIGEST-MD5 is the one mechanism that needs no Kerberos, and FIPS mode forbids it.
     System.setProperty("zookeeper.fips-mode", "false");
     System.setProperty("zookeeper.sasl.client.canonicalize.hostname", "false");
-    // A client that never got through gives up, so that the voters are looked up again.
-    System.setProperty("zookeeper.newSessionTimeout", "15000");
     System.setProperty("jute.maxbuffer", Integer.toString(MAX_MESSAGE_BYTES));
     Configuration.setConfiguration(new Logins(secret));
   }

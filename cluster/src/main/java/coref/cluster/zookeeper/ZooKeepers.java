@@ -1,21 +1,18 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.List;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.admin.ZooKeeperAdmin;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
 
 /** Connects a node's processes to ZooKeeper. */
 public final class ZooKeepers {
@@ -26,9 +23,12 @@ public final class ZooKeepers {
    * For a session that holds up clients while its voter is silent. It moves to another voter after
    * two thirds of this time.
    */
-  public static final int SHORT_SESSION_MILLIS = 4_000;
+  public static final int SHORT_SESSION_MILLIS = 3_000;
 
   private static final int CONNECT_MILLIS = 2_000;
+
+  /** Sessions get their voters from {@link ServingVoters}. */
+  private static final String UNUSED = "localhost:1";
 
   private ZooKeepers() {}
 
@@ -45,13 +45,12 @@ public final class ZooKeepers {
       throws IOException {
     CuratorFramework curator =
         CuratorFrameworkFactory.builder()
-            .connectString(connectString(node, places))
+            .connectString(UNUSED)
             // Curator's own way to follow the voters drops connections, and with them leadership.
-            // Instead, each new session looks them up.
+            // Instead, a session looks them up whenever it connects.
             .ensembleTracker(false)
             .zookeeperFactory(
-                (stale, timeout, watcher, readOnly) ->
-                    new ZooKeeperAdmin(connectString(node, places), timeout, watcher))
+                (unused, timeout, watcher, readOnly) -> session(node, timeout, watcher, places))
             .sessionTimeoutMs(sessionMillis)
             .connectionTimeoutMs(CONNECT_MILLIS)
             .waitForShutdownTimeoutMs(0)
@@ -63,21 +62,22 @@ public final class ZooKeepers {
     return curator;
   }
 
-  /**
-   * The voters as this node last knew them, for a library that makes its own client. From this call
-   * on, every ZooKeeper client of this JVM presents the cluster's secret.
-   */
-  public static String connectString(NodeConfig node) throws IOException {
-    return connectString(node, voter -> true);
+  /** One session, which nothing renews. */
+  public static ZooKeeper session(NodeConfig node, int millis, Watcher watcher, IntPredicate places)
+      throws IOException {
+    Logins.install(node.secret());
+    return new ZooKeeper(
+        UNUSED, millis, watcher, /* canBeReadOnly= */ false, new ServingVoters(node, places));
   }
 
-  private static String connectString(NodeConfig node, IntPredicate places) throws IOException {
+  /**
+   * The host and port of a voter, for a library that makes its own client. From this call on, every
+   * ZooKeeper client of this JVM presents the cluster's secret.
+   */
+  public static String servingVoter(NodeConfig node) throws IOException {
     Logins.install(node.secret());
-    List<Address> voters = Ensemble.known(node).voters();
-    return IntStream.range(0, voters.size())
-        .filter(places)
-        .mapToObj(place -> voters.get(place).hostAndPort(Port.VOTER_CLIENT))
-        .collect(Collectors.joining(","));
+    InetSocketAddress voter = new ServingVoters(node, any -> true).next(0);
+    return voter.getHostString() + ":" + voter.getPort();
   }
 
   /** Makes a Curator call, which declares that it throws anything. */

@@ -123,7 +123,7 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void eachNodeLeadsAProcessGroupThatHoldsItsChildren() throws Exception {
-    long supervisor = rig.cluster.status(rig.node(1)).orElseThrow().pid();
+    long supervisor = rig.status(1).pid();
     for (long pid : List.of(supervisor, rig.pid(1, "voter"), rig.pid(1, "bookie"))) {
       String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
       assertThat(stat.split(" ", -1)[4]).isEqualTo(Long.toString(supervisor));

@@ -7,6 +7,9 @@ import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.Node;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.node.NodeStatus;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Storage;
 import java.io.IOException;
@@ -49,6 +52,15 @@ final class Rig implements AutoCloseable {
     cluster.start(MAIN);
     cluster.await(node -> true, PATIENCE);
     awaitBookies(cluster.nodes());
+    // A voter that has not caught up yet would wait for ever for witnesses that a test kills.
+    NodeConfig first = node(0);
+    await(
+        "every voter",
+        () ->
+            VoterStatus.askAll(Ensemble.known(first), first.secret()).values().stream()
+                    .filter(VoterStatus::serving)
+                    .count()
+                == Math.min(nodes, Ensemble.VOTERS));
   }
 
   void awaitBookies(List<NodeConfig> nodes) throws Exception {
@@ -75,8 +87,12 @@ final class Rig implements AutoCloseable {
     }
   }
 
-  long pid(int node, String child) throws IOException {
-    return cluster.status(node(node)).orElseThrow().children().get(child);
+  NodeStatus status(int node) throws Exception {
+    return retry(() -> cluster.status(node(node)).orElseThrow(() -> new IOException("no answer")));
+  }
+
+  long pid(int node, String child) throws Exception {
+    return status(node).children().get(child);
   }
 
   /** Sends a signal to a process, or to a process group if the number is negative. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -94,7 +95,6 @@ class StorageFaultsTest {
       write(client, appender);
       rig.up(6);
       ClusterStorage survivor = rig.storage(5);
-      Rig.await("five voters", () -> survivor.health().voters().size() == 5);
 
       // All three first copies go, and with them every seed and founding voter.
       for (int lost = 0; lost < 3; lost++) {
@@ -138,7 +138,7 @@ class StorageFaultsTest {
         drain.begin();
         Rig.await("the drain", () -> drain.duties().isEmpty());
       }
-      Rig.signal("KILL", rig.cluster.status(rig.node(2)).orElseThrow().pid());
+      Rig.signal("KILL", rig.status(2).pid());
       Rig.await("children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
       Rig.signal("STOP", rig.pid(0, "bookie"));
       Rig.signal("STOP", rig.pid(1, "bookie"));
@@ -150,11 +150,13 @@ class StorageFaultsTest {
   @Test
   void aSpareJoinsTheVotersWhenTheirLeaderIsDrained() throws Exception {
     try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
-      rig.up(5);
       rig.up(6);
       ClusterStorage storage = rig.storage(5);
-      Rig.await("five voters", () -> storage.health().voters().size() == 5);
-      String leader = storage.health().zookeeperLeader();
+      String leader =
+          Rig.retry(
+              () ->
+                  Optional.ofNullable(storage.health().zookeeperLeader())
+                      .orElseThrow(() -> new IOException("no leader")));
       List<String> nodes =
           rig.cluster.nodes().stream().map(node -> node.address().toString()).toList();
       List<String> others = nodes.stream().filter(node -> !node.equals(leader)).toList();
@@ -220,7 +222,7 @@ class StorageFaultsTest {
 
   /** A snapshot of a running node's disk: no restart lies between it and the later writes. */
   private Path copyWhilePaused(Rig rig, int node) throws Exception {
-    long group = -rig.cluster.status(rig.node(node)).orElseThrow().pid();
+    long group = -rig.status(node).pid();
     Path copy = dir.resolve("old");
     Rig.signal("STOP", group);
     new ProcessBuilder("cp", "-a", rig.node(node).dir(), copy.toString()).start().waitFor();

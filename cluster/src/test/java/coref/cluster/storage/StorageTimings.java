@@ -182,7 +182,7 @@ final class StorageTimings {
         calls);
   }
 
-  private long cpuMillis(String child) throws IOException {
+  private long cpuMillis(String child) throws Exception {
     long sum = 0;
     for (int node = 0; node < NODES; node++) {
       sum +=

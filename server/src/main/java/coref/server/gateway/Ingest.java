@@ -52,19 +52,25 @@ final class Ingest implements AutoCloseable {
 
   private CompletableFuture<Reply> answer(Uploads.Upload upload) {
     Context loop = Vertx.currentContext();
+    CompletableFuture<Manifest> inTouch = epochs.latest();
+    // Storing does not wait for that, so that an election and a silent bookie are waited out at
+    // once.
     // The log holds the bytes until it is done with them, even if the client is answered sooner.
     CompletableFuture<Reply> stored =
-        store(upload).whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
-    return epochs
-        .unlessCutOff(stored)
+        epochs
+            .known()
+            .map(CompletableFuture::completedFuture)
+            .orElse(inTouch)
+            .thenCompose(known -> store(upload))
+            .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
+    return inTouch
+        .thenCompose(newest -> epochs.unlessCutOff(stored))
         .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
   }
 
   private CompletableFuture<Reply> store(Uploads.Upload upload) {
-    // Asking first spares an overloaded node the parsing, and the client of a cut-off one the wait.
-    return epochs
-        .latest()
-        .thenCompose(known -> allowance(0))
+    // Asking first spares an overloaded node the parsing.
+    return allowance(0)
         .thenCompose(
             allowed -> {
               if (weight() > 0 && weight() >= allowed) {

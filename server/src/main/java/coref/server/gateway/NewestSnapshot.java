@@ -116,8 +116,8 @@ final class NewestSnapshot implements AutoCloseable {
       waiting.complete(saw(pointer.latest()));
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not read the epoch pointer", e);
-      waiting.completeExceptionally(e);
       underWay.forEach(outcome -> outcome.completeExceptionally(unsure()));
+      waiting.completeExceptionally(e);
     }
   }
 

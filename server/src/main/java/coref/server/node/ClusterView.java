@@ -9,6 +9,7 @@ import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
 import coref.cluster.zookeeper.Membership;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,13 @@ final class ClusterView {
   /** Whom to ask about a shard. */
   List<String> holders(int shard) {
     return placements.current().holders(shard);
+  }
+
+  /** Who fetches a shard whose holders are both down. All gateways choose the same node. */
+  List<String> standIn(int shard) {
+    List<String> others = new ArrayList<>(gateways());
+    others.removeAll(holders(shard));
+    return others.isEmpty() ? others : List.of(others.get(shard % others.size()));
   }
 
   /** The shards whose files this node keeps, or null while no placement is known. */

@@ -1,6 +1,7 @@
 package coref.server.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.node.Child;
 import coref.cluster.node.NodeConfig;
@@ -18,6 +19,7 @@ import coref.server.gateway.Tokens;
 import coref.server.peers.Call;
 import coref.server.peers.PeerServer;
 import coref.server.shards.HedgedReads;
+import coref.server.shards.HedgedReads.Attempt;
 import coref.server.shards.HedgedReads.Patience;
 import coref.server.shards.Keeper;
 import coref.server.shards.ShardRead;
@@ -165,13 +167,19 @@ public final class NodeServer implements Deployment {
       if (read.stack() == Stacks.EMPTY) {
         return server.answer(read);
       }
-      return reads.read(
-          cluster.holders(shard),
-          bulk ? Patience.BULK : Patience.QUERY,
+      Patience patience = bulk ? Patience.BULK : Patience.QUERY;
+      Attempt attempt =
           holder ->
               holder.equals(node.id())
                   ? server.answer(read)
-                  : neighbours.call(holder, Call.READ, read.toBytes()));
+                  : neighbours.call(holder, Call.READ, read.toBytes());
+      return reads
+          .read(cluster.holders(shard), patience, attempt)
+          .exceptionallyCompose(
+              failure ->
+                  failure instanceof HedgedReads.AllFailed
+                      ? reads.read(cluster.standIn(shard), patience, attempt)
+                      : failedFuture(failure));
     };
   }
 

@@ -44,6 +44,15 @@ public final class HedgedReads {
 
   private static final int MOST_CREDIT = 200 * READS_FOR_AN_EAGER_HEDGE;
 
+  /** Every node was asked and has failed. None was merely late. */
+  public static final class AllFailed extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private AllFailed(String message) {
+      super(message);
+    }
+  }
+
   /** Asks one node. */
   public interface Attempt {
     CompletableFuture<byte[]> at(String node);
@@ -184,8 +193,9 @@ public final class HedgedReads {
 
     private void giveUp(String why) {
       loop.vertx().cancelTimer(timer);
+      String message = "No copy of a shard answered (nodes " + nodes + ": " + why + ")";
       result.completeExceptionally(
-          new IOException("No copy of a shard answered (nodes " + nodes + ": " + why + ")"));
+          failed > 0 && failed == nodes.size() ? new AllFailed(message) : new IOException(message));
     }
   }
 }

@@ -133,9 +133,9 @@ class HedgedReadsTest {
   @Test
   void aReadFailsOnceNoCopyCanAnswer() {
     assertThatThrownBy(() -> read(new Patience(NEVER, NEVER), "dead", "dead"))
-        .hasCauseInstanceOf(IOException.class);
+        .hasCauseInstanceOf(HedgedReads.AllFailed.class);
     assertThatThrownBy(() -> read(new Patience(SOON, SOON), "dead", "paused"))
-        .hasCauseInstanceOf(IOException.class);
+        .hasCauseExactlyInstanceOf(IOException.class);
     assertThatThrownBy(() -> read(new Patience(NEVER, NEVER)))
         .hasCauseInstanceOf(IOException.class);
   }

@@ -1,0 +1,96 @@
+package coref.cluster.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.cluster.node.Secret;
+import coref.cluster.node.StatusPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.client.HostProvider;
+
+/**
+ * Tells a session which voter to connect to: one that has just said that it serves.
+ *
+ * <p>ZooKeeper's client would try them in turn, and lose up to three seconds on each that is silent
+ * or still voting. This node's own voter is asked first: it is seldom lost while the node is not.
+ */
+final class ServingVoters implements HostProvider {
+  /** How long to wait for an answer before the next voter is asked as well. */
+  private static final long[] PATIENCE_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
+
+  private final NodeConfig node;
+  private final Secret secret;
+  private final IntPredicate places;
+  private Ensemble ensemble;
+
+  /** Uses only the voters at these places of their list. */
+  ServingVoters(NodeConfig node, IntPredicate places) throws IOException {
+    this.node = node;
+    this.secret = node.secret();
+    this.places = places;
+    this.ensemble = Ensemble.known(node);
+  }
+
+  /** If none serves, it returns any after a while, since the session notices nothing meanwhile. */
+  @Override
+  public InetSocketAddress next(long spinDelay) {
+    List<Address> voters = candidates();
+    BlockingQueue<Address> serving = new LinkedBlockingQueue<>();
+    try {
+      for (int asked = 0; asked < PATIENCE_MILLIS.length; asked++) {
+        Address voter = voters.get(asked % voters.size());
+        var unused =
+            StatusPort.askSoon(voter, Port.VOTER_STATUS, secret, VoterStatus.class)
+                .thenApply(
+                    status -> status.filter(VoterStatus::serving).map(it -> serving.add(voter)));
+        Address found = serving.poll(PATIENCE_MILLIS[asked], MILLISECONDS);
+        if (found != null) {
+          return found.socket(Port.VOTER_CLIENT);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return voters.get(voters.size() - 1).socket(Port.VOTER_CLIENT);
+  }
+
+  private List<Address> candidates() {
+    try {
+      ensemble = Ensemble.known(node);
+    } catch (IOException e) {
+      // The voters seldom change, and never all at once.
+    }
+    List<Address> all = ensemble.voters();
+    List<Address> voters =
+        new ArrayList<>(IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList());
+    Collections.shuffle(voters);
+    voters.sort(Comparator.comparing(voter -> !voter.equals(node.address())));
+    return voters;
+  }
+
+  /** Its only use: an attempt to connect is given the session's timeout divided by this. */
+  @Override
+  public int size() {
+    return 2;
+  }
+
+  @Override
+  public void onConnected() {}
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
+    return false;
+  }
+}
