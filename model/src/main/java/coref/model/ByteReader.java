@@ -17,6 +17,17 @@ public final class ByteReader {
     this.buffer = buffer;
   }
 
+  /** How many bytes have been read. */
+  public int position() {
+    return position;
+  }
+
+  /** Goes on from another place. */
+  public ByteReader seek(int position) {
+    this.position = Objects.checkIndex(position, buffer.length + 1);
+    return this;
+  }
+
   public boolean hasMore() {
     return position < buffer.length;
   }
@@ -44,6 +55,26 @@ public final class ByteReader {
 
   public long fixed64() {
     return (long) ByteWriter.LONG.get(buffer, take(8));
+  }
+
+  public long key() {
+    int high = fixed32();
+    long key = (long) (high >>> 1) << 32 | (buffer[position++] & 0xFFL) << 24;
+    if ((high & 1) == 1) {
+      int at = take(3);
+      key |= (buffer[at] & 0xFF) << 16 | (buffer[at + 1] & 0xFF) << 8 | (buffer[at + 2] & 0xFF);
+    }
+    return key;
+  }
+
+  public long[] keys() {
+    int count = count();
+    Objects.checkFromIndexSize(position, count * 5L, buffer.length);
+    long[] keys = new long[count];
+    for (int i = 0; i < count; i++) {
+      keys[i] = key();
+    }
+    return keys;
   }
 
   public int fixed32() {

@@ -47,6 +47,25 @@ public final class ByteWriter {
     return this;
   }
 
+  /** A non-negative long: five bytes if its lowest 24 bits are zero, and otherwise eight. */
+  public ByteWriter key(long key) {
+    boolean full = (key & 0xFFFFFF) != 0;
+    reserve(8);
+    INT.set(buffer, size, (int) (key >>> 32) << 1 | (full ? 1 : 0));
+    INT.set(buffer, size + 4, Integer.reverseBytes((int) key));
+    size += full ? 8 : 5;
+    return this;
+  }
+
+  /** A count, then each {@link #key}. */
+  public ByteWriter keys(long[] keys) {
+    varint(keys.length);
+    for (long key : keys) {
+      key(key);
+    }
+    return this;
+  }
+
   /** A count, then each value in eight bytes. */
   public ByteWriter longs(long[] values) {
     varint(values.length);
@@ -63,6 +82,11 @@ public final class ByteWriter {
   /** A length, then the bytes. */
   public ByteWriter bytes(byte[] value) {
     return varint(value.length).raw(value, 0, value.length);
+  }
+
+  /** What another writer holds, as {@link #bytes(byte[])} would write it. */
+  public ByteWriter bytes(ByteWriter other) {
+    return varint(other.size).raw(other.buffer, 0, other.size);
   }
 
   /** The bytes alone, with no length. */

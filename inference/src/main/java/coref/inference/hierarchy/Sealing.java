@@ -29,6 +29,15 @@ public final class Sealing {
 
   private Sealing() {}
 
+  /** Whether an entity of these parts is stored as it is. */
+  public static boolean areFew(List<Part> parts) {
+    int sealed = 0;
+    for (Part part : parts) {
+      sealed += part.isSealed() ? 1 : 0;
+    }
+    return parts.size() <= MOST_PARTS && sealed <= MOST_SUB_ENTITIES;
+  }
+
   /**
    * The parts to store for the entity. It takes over the summaries of those that were sealed.
    *
@@ -36,8 +45,7 @@ public final class Sealing {
    */
   public static List<Part> seal(
       long entity, List<Part> parts, Model model, ToLongFunction<long[]> pageWriter) {
-    if (parts.size() <= MOST_PARTS
-        && parts.stream().filter(Part::isSealed).count() <= MOST_SUB_ENTITIES) {
+    if (areFew(parts)) {
       return parts;
     }
     // The large and the well-described go first, so that they are what the sparse ones join.

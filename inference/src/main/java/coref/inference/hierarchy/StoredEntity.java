@@ -37,6 +37,7 @@ public final class StoredEntity {
   private final long id;
   private final Model model;
   private final Members members;
+  private final long stamp;
   private final boolean current;
   private final boolean published;
   private final byte[] sum;
@@ -51,7 +52,7 @@ public final class StoredEntity {
     this.model = model;
     rest = new ByteReader(row);
     members = Members.readFrom(rest);
-    long stamp = rest.varint();
+    stamp = rest.varint();
     current = stamp >> 1 == epoch;
     published = !current || (stamp & 1) == 1;
     sum = rest.bytes();
@@ -95,7 +96,7 @@ public final class StoredEntity {
     }
     ByteWriter out = new ByteWriter();
     new Members(new long[0], List.of()).writeTo(out);
-    return out.varint(0).bytes(entity.sum).toBytes();
+    return out.varint(entity.stamp).bytes(entity.sum).toBytes();
   }
 
   public long id() {
@@ -114,6 +115,16 @@ public final class StoredEntity {
   /** The summary of all its mentions, for reading only. */
   public Summary summary() {
     return sum.length == 0 ? whole().summary() : unpack(sum);
+  }
+
+  /** The summary of all its mentions, which the caller may change. */
+  public Summary ownSum() {
+    if (sum.length > 0) {
+      return unpack(sum);
+    }
+    Summary own = model.empty();
+    parts().forEach(part -> own.add(part.summary()));
+    return own;
   }
 
   /** Its parts, with a sum of the caller's own. */

@@ -1,11 +1,10 @@
 package coref.inference.rounds;
 
+import coref.inference.rounds.Postings.News;
 import coref.inference.rounds.Postings.Posting;
 import coref.inference.rows.Ids;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,55 +17,75 @@ import java.util.List;
  * {@linkplain Ids#flip flipped} id of rank 0, and an odd one is that plus one, followed by a rank.
  * If that rank is 0, the number is no id, but counts the holders that are not listed.
  *
- * @param listed the largest first. It exceeds the cap only until it is stored
+ * @param holders exact until the block has been over its cap, and a little low after that
+ * @param listed the largest first. Until it is stored it may exceed the cap, and has those who only
+ *     look
  */
 record Block(long holders, List<Posting> listed) {
   static final int CAP = 24;
 
   private static final Comparator<Posting> LARGEST_FIRST =
-      Comparator.comparingInt(Posting::rank).reversed().thenComparingLong(Posting::entity);
+      (one, other) ->
+          one.rank() == other.rank()
+              ? Long.compare(one.entity(), other.entity())
+              : other.rank() - one.rank();
 
   /** The block in the row, which may be null, after the news. */
   static Block of(byte[] row, List<Posting> news) {
+    List<Posting> listed = new ArrayList<>();
     long holders = 0;
-    List<Posting> listed = new ArrayList<>(news.size());
+    for (ByteReader in = new ByteReader(row == null ? new byte[0] : row); in.hasMore(); ) {
+      long number = in.varint();
+      int rank = (number & 1) == 0 ? 0 : in.count();
+      if ((number & 1) == 1 && rank == 0) {
+        holders += number >> 1;
+      } else {
+        listed.add(Posting.stored(Ids.flip(number & ~1L), rank));
+        holders++;
+      }
+    }
+    int stored = listed.size();
     for (Posting posting : news) {
-      holders += posting.adds() ? 1 : posting.removes() ? -1 : 0;
-      if (!posting.removes()) {
+      News kind = posting.news();
+      holders += kind == News.REMOVES ? -1 : kind == News.HOLDS ? 0 : 1;
+      int place = 0;
+      while (place < stored && listed.get(place).entity() != posting.entity()) {
+        place++;
+      }
+      if (place < stored) {
+        listed.remove(place);
+        stored--;
+      }
+      if (kind != News.REMOVES) {
         listed.add(posting);
       }
     }
-    if (row != null) {
-      LongSet told = new LongOpenHashSet(news.size());
-      news.forEach(posting -> told.add(posting.entity()));
-      for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-        long number = in.varint();
-        int rank = (number & 1) == 0 ? 0 : in.count();
-        long entity = Ids.flip(number & ~1L);
-        boolean unlisted = (number & 1) == 1 && rank == 0;
-        holders += unlisted ? number >> 1 : 1;
-        if (!unlisted && !told.contains(entity)) {
-          listed.add(Posting.stored(entity, rank));
+    if (!news.isEmpty()) {
+      listed.sort(LARGEST_FIRST);
+    }
+    return new Block(Math.max(holders, listed.size()), listed);
+  }
+
+  /** No bytes if nobody holds the key. */
+  byte[] toRow() {
+    ByteWriter out = new ByteWriter();
+    long unlisted = holders;
+    int room = CAP;
+    for (Posting posting : listed) {
+      if (posting.news() == News.LOOKS) {
+        unlisted--;
+      } else if (room-- > 0) {
+        unlisted--;
+        long number = Ids.flip(posting.entity());
+        if (posting.rank() == 0) {
+          out.varint(number);
+        } else {
+          out.varint(number | 1).varint(posting.rank());
         }
       }
     }
-    listed.sort(LARGEST_FIRST);
-    return new Block(holders, listed);
-  }
-
-  byte[] toRow() {
-    ByteWriter out = new ByteWriter();
-    List<Posting> stored = listed.subList(0, Math.min(CAP, listed.size()));
-    for (Posting posting : stored) {
-      long number = Ids.flip(posting.entity());
-      if (posting.rank() == 0) {
-        out.varint(number);
-      } else {
-        out.varint(number | 1).varint(posting.rank());
-      }
-    }
-    if (holders != stored.size()) {
-      out.varint((holders - stored.size()) << 1 | 1).varint(0);
+    if (unlisted > 0) {
+      out.varint(unlisted << 1 | 1).varint(0);
     }
     return out.toBytes();
   }

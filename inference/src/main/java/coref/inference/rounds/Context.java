@@ -11,6 +11,8 @@ import java.io.Serializable;
  * What every stage of a round is told.
  *
  * @param rescoring whether these are the tables that a refit is filling, which nobody reads yet
+ * @param looking whether the epoch's new entities look for candidates before the key index lists
+ *     them. Most are gone after the first round, and so never have to be listed
  */
 record Context(
     long epoch,
@@ -19,11 +21,34 @@ record Context(
     Models models,
     String modelAddress,
     int generation,
-    boolean rescoring)
+    boolean rescoring,
+    boolean looking)
     implements Serializable {
 
+  Context(
+      long epoch,
+      int round,
+      Settings settings,
+      Models models,
+      String modelAddress,
+      int generation,
+      boolean rescoring) {
+    this(epoch, round, settings, models, modelAddress, generation, rescoring, false);
+  }
+
+  Context withLooking(boolean looking) {
+    return new Context(
+        epoch, round, settings, models, modelAddress, generation, rescoring, looking);
+  }
+
+  /** Whether the key index lists the entity. */
+  boolean lists(StoredEntity entity) {
+    return !looking || entity.published();
+  }
+
   Context nextRound() {
-    return new Context(epoch, round + 1, settings, models, modelAddress, generation, rescoring);
+    return new Context(
+        epoch, round + 1, settings, models, modelAddress, generation, rescoring, looking);
   }
 
   Model model() {

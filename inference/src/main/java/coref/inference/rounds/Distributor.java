@@ -60,7 +60,9 @@ public final class Distributor {
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
       totals.add(workers.run(new Dispatch(context(epoch, state))));
     }
-    List<Tally> rounds = Rounds.search(workers, context(epoch, state), state.review());
+    boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
+    List<Tally> rounds =
+        Rounds.search(workers, context(epoch, state).withLooking(looking), state.review());
     if (Decisions.arePending(totals) && Decisions.judge(workers, state.generation(), totals)) {
       rounds.addAll(Rounds.regroup(workers, context(epoch, state)));
     }

@@ -1,15 +1,21 @@
 package coref.inference.rounds;
 
 import coref.inference.stage.Mail;
+import coref.model.ByteReader;
 import coref.model.Model;
 import java.util.Comparator;
 
 /**
  * What a visitor and a host would gain by being sampled together.
  *
- * @param gain positive, or 0 if the host has no room for the visitor in this round
+ * @param keys some that they share. The first leads to the gain
+ * @param gain positive; or 0 if the host has no room for the visitor in this round; or {@link
+ *     #NEAR}
  */
-record Edge(long visitor, long host, long key, long gain) {
+record Edge(long visitor, long host, long[] keys, long gain) {
+  /** They lose only a little, so they are worth another look if either changes. */
+  static final long NEAR = -2L * Model.NAT;
+
   /**
    * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
    * as it does in the key index, so that many like pieces all make for one of them.
@@ -21,22 +27,10 @@ record Edge(long visitor, long host, long key, long gain) {
 
   /** Tells one of the two ends. */
   void send(long end, Mail mail) {
-    mail.send(Channels.EDGES, end)
-        .fixed64(end)
-        .fixed64(visitor)
-        .fixed64(host)
-        .fixed64(key)
-        .varint(gain);
+    mail.post(Channels.EDGES, end).key(visitor).key(host).keys(keys).signed(gain);
   }
 
-  /** By the end that is told. */
-  static Groups<Edge> receive(Mail mail) {
-    Groups<Edge> edges = new Groups<>();
-    mail.receive(
-        Channels.EDGES,
-        in ->
-            edges.add(
-                in.fixed64(), new Edge(in.fixed64(), in.fixed64(), in.fixed64(), in.varint())));
-    return edges;
+  static Edge read(ByteReader in) {
+    return new Edge(in.key(), in.key(), in.keys(), in.signed());
   }
 }

@@ -17,16 +17,17 @@ record Finish(Context context, boolean carry) implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
     if (carry) {
-      Pair.receive(mail)
-          .drain(
-              (entity, pairs) -> {
-                if (shard.get(context.tables().entities(), entity) == null) {
-                  return;
-                }
-                long[] keys = Offer.best(pairs).stream().mapToLong(v -> v.rarest().key()).toArray();
-                shard.put(Tables.RESTLESS, entity, new ByteWriter().longs(keys).toBytes());
-                tally.add(Counts.RESTLESS, 1);
-              });
+      mail.byKey(
+          Channels.PAIRS,
+          Pair::read,
+          (entity, pairs) -> {
+            if (shard.get(context.tables().entities(), entity) != null) {
+              long[] keys =
+                  Candidate.best(pairs).stream().mapToLong(best -> best.keys()[0]).toArray();
+              shard.put(Tables.RESTLESS, entity, new ByteWriter().longs(keys).toBytes());
+              tally.add(Counts.RESTLESS, 1);
+            }
+          });
     }
   }
 }

@@ -21,39 +21,48 @@ import java.util.List;
 record Own(Context context) implements Stage {
   private static final int LARGE = 256;
 
+  private static final Comparator<Visit> HOST_THEN_KEENEST =
+      Comparator.comparing((Visit visit) -> !visit.stays())
+          .thenComparing(Comparator.comparingLong(Visit::gain).reversed())
+          .thenComparingLong(Visit::entity);
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
     Owner owner = new Owner(context, shard, mail);
-    Visit.receive(mail).drain((host, visits) -> sample(host, visits, owner, tally));
+    mail.byKey(
+        Channels.VISITS, Visit::read, (host, visits) -> sample(host, visits, shard, owner, tally));
+    Unlisted.listAll(context, shard, mail);
     owner.report(tally);
   }
 
-  private void sample(long host, List<Visit> visits, Owner owner, Tally tally) {
-    // The host, if it stayed, comes first; then the visitors with the most to gain.
-    visits.sort(
-        Comparator.comparing((Visit visit) -> visit.row().length > 0)
-            .thenComparing(Comparator.comparingLong(Visit::gain).reversed())
-            .thenComparingLong(Visit::entity));
-    boolean hosted = visits.get(0).row().length == 0;
+  private void sample(long host, List<Visit> visits, Shard shard, Owner owner, Tally tally) {
+    visits.sort(HOST_THEN_KEENEST);
+    boolean hosted = visits.get(0).stays();
     if (hosted && visits.size() == 1 && visits.get(0).otherKeys().length == 0) {
       return;
     }
+    if (hosted) {
+      Unlisted.remove(host, context, shard);
+    }
     List<StoredEntity> entities = new ArrayList<>();
-    LongSet probes = new LongOpenHashSet();
+    LongSet probes = new LongOpenHashSet(4);
     for (Visit visit : visits) {
       entities.add(
-          visit.row().length == 0
+          visit.stays()
               ? owner.load(host)
               : context.entity(visit.entity(), visit.row(), owner.model()));
       probes.addAll(LongArrayList.wrap(visit.otherKeys()));
-      if (!hosted) {
-        probes.add(visit.key());
+      if (!hosted && visit.keys().length > 0) {
+        probes.add(visit.keys()[0]);
       }
       boolean waits = !hosted || visit.otherKeys().length > 0;
       if (waits && entities.get(entities.size() - 1).size() >= LARGE) {
         tally.add(Counts.LARGE_WAITING, 1);
       }
+    }
+    if (hosted && Joining.tryAll(visits, entities, probes, context, owner)) {
+      return;
     }
     owner.sample(
         SuperEntity.of(host, entities, probes::contains),
@@ -70,9 +79,9 @@ record Own(Context context) implements Stage {
     int first = 0;
     for (int i = 0; i < visits.size(); i++) {
       int parts = entities.get(i).parts().size();
-      boolean followed = hosted && i > 0 && sampler.follow(first, 0, visits.get(i).key());
+      boolean followed = hosted && i > 0 && sampler.follow(first, 0, visits.get(i).keys()[0]);
       // A lone mention that has joined its host has just been scored there.
-      boolean settled = visits.get(i).row().length == 0 || (followed && parts == 1);
+      boolean settled = visits.get(i).stays() || (followed && parts == 1);
       for (int part = first; part < first + parts && !settled; part++) {
         sampler.reconsider(part);
       }

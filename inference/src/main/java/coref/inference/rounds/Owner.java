@@ -5,6 +5,8 @@ import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
+import coref.inference.rounds.Postings.Curiosity;
+import coref.inference.rounds.Postings.News;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Tables;
@@ -31,7 +33,7 @@ final class Owner {
   private final Tables tables;
   private final Shard shard;
   private final Mail mail;
-  private final Postings postings;
+
   private final Effort effort = new Effort();
   private final LongSet minted = new LongOpenHashSet();
   private long gain;
@@ -66,7 +68,6 @@ final class Owner {
     this.tables = context.tables();
     this.shard = shard;
     this.mail = mail;
-    this.postings = new Postings(context, mail);
   }
 
   Model model() {
@@ -121,7 +122,7 @@ final class Owner {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
-      postings.update(entity.id(), entity.parts(), List.of(), NO_KEYS, false, group.host);
+      postings(entity.id(), group.host).update(listed(entity), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
       record(group, lineage.forebear(heir), after.get(heir));
@@ -141,17 +142,61 @@ final class Owner {
     }
     boolean shrank = parts.size() - joined < old.size();
     if (joined == 0 && !shrank && !group.rewrite) {
-      postings.update(id, old, old, group.probes, false, group.host);
+      if (context.lists(forebear)) {
+        postings(id, group.host).update(old, old, group.probes, Curiosity.NONE);
+      } else {
+        postings(id, group.host)
+            .tell(News.ADDS, Part.keysOf(old), Postings.rank(old), group.probes);
+      }
       return;
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
     boolean published = forebear != null && forebear.published();
     Outcomes.store(id, StoredEntity.row(sealed, whole.summary(), published, context.epoch()), mail);
+    Postings postings = postings(id, group.host);
+    if (forebear != null) {
+      postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
+    } else if (context.looking() && context.round() == 0) {
+      Unlisted.add(postings, sealed, shard);
+    } else {
+      postings.update(List.of(), sealed, ALL_KEYS, Curiosity.ALL);
+    }
+  }
+
+  private Curiosity curiosity(StoredEntity before, Whole after, boolean shrank) {
     // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
-    boolean transformed =
-        forebear == null || shrank || 2 * whole.summary().size() > 3 * forebear.size();
-    postings.update(
-        id, old, sealed, forebear == null ? ALL_KEYS : group.probes, transformed, group.host);
+    if (shrank || 2 * after.summary().size() > 3 * before.size()) {
+      return Curiosity.ALL;
+    }
+    // Newcomers have just looked by their keys, and bring word of their near misses.
+    boolean looked =
+        context.looking()
+            && context.round() > 0
+            && after.parts().stream()
+                .allMatch(part -> part.entity() == before.id() || part.fresh() == part.size());
+    return looked ? Curiosity.NONE : Curiosity.NEW;
+  }
+
+  /** The parts whose keys the index lists for the entity. */
+  private List<Part> listed(StoredEntity entity) {
+    return context.lists(entity) ? entity.parts() : List.of();
+  }
+
+  Postings postings(long entity, long host) {
+    return new Postings(context, mail, entity, host);
+  }
+
+  /** Records that entities which no snapshot or index knows have become part of the host. */
+  void join(StoredEntity host, List<StoredEntity> newcomers, Whole joined, long gained) {
+    for (StoredEntity newcomer : newcomers) {
+      Outcomes.retire(newcomer.id(), Ids.NONE, mail);
+      newcomer.parts().forEach(part -> assign(part, host.id()));
+      effort.merge(newcomer.size());
+    }
+    byte[] row = StoredEntity.row(joined.parts(), joined.summary(), true, context.epoch());
+    Outcomes.store(host.id(), row, mail);
+    entitiesMade -= newcomers.size();
+    gain += gained;
   }
 
   private void assign(Part part, long entity) {

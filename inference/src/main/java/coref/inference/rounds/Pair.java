@@ -1,23 +1,15 @@
 package coref.inference.rounds;
 
 import coref.inference.stage.Mail;
+import coref.model.ByteReader;
 
-/** Tells an entity of a candidate, with which it shares a key that so many entities hold. */
-record Pair(long candidate, long key, long holders) {
+/** Tells an entity of candidates, with which it shares a key that so many entities hold. */
+record Pair(long key, long holders, long[] candidates) {
   void send(long entity, Mail mail) {
-    mail.send(Channels.PAIRS, entity)
-        .fixed64(entity)
-        .fixed64(candidate)
-        .fixed64(key)
-        .varint(holders);
+    mail.post(Channels.PAIRS, entity).key(key).varint(holders).keys(candidates);
   }
 
-  /** By the entity that is told. */
-  static Groups<Pair> receive(Mail mail) {
-    Groups<Pair> pairs = new Groups<>();
-    mail.receive(
-        Channels.PAIRS,
-        in -> pairs.add(in.fixed64(), new Pair(in.fixed64(), in.fixed64(), in.varint())));
-    return pairs;
+  static Pair read(ByteReader in) {
+    return new Pair(in.key(), in.varint(), in.keys());
   }
 }

@@ -3,9 +3,10 @@ package coref.inference.rounds;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
-import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
+import java.util.List;
 
 /**
  * Gives each entity with an edge to exactly one owner. Only its home decides, and it sends exactly
@@ -15,26 +16,34 @@ import java.util.Collections;
  * of any neighbourhood finds its host at home, so every round makes progress.
  */
 record Place(Context context) implements Stage {
+  /** How many keys of each edge that is not followed are looked at again. */
+  private static final int KEYS_AGAIN = 2;
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Table entities = context.tables().entities();
-    Edge.receive(mail)
-        .drain(
-            (entity, edges) -> {
-              Edge best = Collections.max(edges, Edge.WEAKEST_FIRST);
-              boolean leaves = best.host() != entity && best.gain() > 0;
-              long[] otherKeys =
-                  edges.stream()
-                      .filter(edge -> edge.host() != entity && !(leaves && edge.equals(best)))
-                      .mapToLong(Edge::key)
-                      .toArray();
-              if (leaves) {
-                byte[] row = shard.get(entities, entity);
-                new Visit(entity, row, best.key(), best.gain(), otherKeys)
-                    .travel(best.host(), shard, mail, tally);
-              } else {
-                new Visit(entity, new byte[0], 0, 0, otherKeys).send(entity, mail);
-              }
-            });
+    mail.byKey(
+        Channels.EDGES, Edge::read, (entity, edges) -> place(entity, edges, shard, mail, tally));
+  }
+
+  private void place(long entity, List<Edge> edges, Shard shard, Mail mail, Tally tally) {
+    Edge best = Collections.max(edges, Edge.WEAKEST_FIRST);
+    if (best.gain() == Edge.NEAR) {
+      return;
+    }
+    boolean leaves = best.host() != entity && best.gain() > 0;
+    LongArrayList otherKeys = new LongArrayList();
+    for (Edge edge : edges) {
+      if (edge.gain() == Edge.NEAR || (edge.host() != entity && !(leaves && edge == best))) {
+        otherKeys.addElements(0, edge.keys(), 0, Math.min(KEYS_AGAIN, edge.keys().length));
+      }
+    }
+    if (leaves) {
+      Unlisted.remove(entity, context, shard);
+      byte[] row = shard.get(context.tables().entities(), entity);
+      new Visit(entity, row, best.keys(), best.gain(), otherKeys.toLongArray())
+          .travel(best.host(), shard, mail, tally);
+    } else {
+      new Visit(entity, new byte[0], new long[0], 0, otherKeys.toLongArray()).send(entity, mail);
+    }
   }
 }

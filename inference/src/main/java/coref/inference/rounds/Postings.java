@@ -2,37 +2,58 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 import java.util.List;
 import java.util.function.LongPredicate;
 
-/** Tells the key index how an entity's keys have changed, and by which it looks for candidates. */
-record Postings(Context context, Mail mail) {
+/**
+ * Tells the key index how an entity's keys have changed, and by which it looks for candidates.
+ *
+ * @param host of the super-entity that it was just sampled in, whose members have met already
+ */
+record Postings(Context context, Mail mail, long entity, long host) {
   /** A key is rare if no more entities than this hold it. */
   private static final int RARE = 8;
 
-  private static final int ADDS = 1;
-  private static final int REMOVES = 2;
   private static final int PROBES = 4;
   private static final int INSISTS = 8;
   private static final int FLAGS = 4;
 
-  /**
-   * One entity's news about one key.
-   *
-   * @param company the super-entity that it was just sampled in, whose members have met already
-   */
+  /** What an entity says of a key. */
+  enum News {
+    ADDS,
+    REMOVES,
+    /** It holds the key, and may or may not have said so before. */
+    HOLDS,
+    /** It holds the key, but is not to be listed. */
+    LOOKS;
+
+    private static final News[] ALL = values();
+  }
+
+  /** By which of its rare keys an entity looks for candidates. */
+  enum Curiosity {
+    NONE,
+    NEW,
+    ALL
+  }
+
+  /** One entity's news about one key. {@code company} is a hash of the host. */
   record Posting(long entity, int flags, int company) {
     /** An entity that the index lists, and that has no news. */
     static Posting stored(long entity, int rank) {
-      return new Posting(entity, rank << FLAGS, 0);
+      return new Posting(entity, rank << FLAGS | News.HOLDS.ordinal(), 0);
     }
 
-    boolean adds() {
-      return (flags & ADDS) != 0;
+    static Posting read(ByteReader in) {
+      long entity = in.key();
+      int flags = in.count();
+      return new Posting(entity, flags, (flags & PROBES) == 0 ? 0 : in.fixed32());
     }
 
-    boolean removes() {
-      return (flags & REMOVES) != 0;
+    News news() {
+      return News.ALL[flags & 3];
     }
 
     /** Whether it looks for candidates in a block of so many. */
@@ -45,7 +66,7 @@ record Postings(Context context, Mail mail) {
     }
   }
 
-  private static int rank(List<Part> parts) {
+  static int rank(List<Part> parts) {
     long size = 0;
     for (Part part : parts) {
       size += part.size();
@@ -59,21 +80,11 @@ record Postings(Context context, Mail mail) {
   }
 
   /**
-   * Posts the difference between an entity's parts before and after, either of which may be none.
+   * Posts the difference between the entity's parts before and after, either of which may be none.
    *
    * @param insists keys by which it looks for candidates, however many hold them
-   * @param transformed whether it looks by all of its rare keys, or only by those that are new
    */
-  void update(
-      long entity,
-      List<Part> before,
-      List<Part> after,
-      LongPredicate insists,
-      boolean transformed,
-      long host) {
-    if (context.settings().placement() != Settings.Placement.EDGES) {
-      return;
-    }
+  void update(List<Part> before, List<Part> after, LongPredicate insists, Curiosity curiosity) {
     long[] had = Part.keysOf(before);
     long[] has = after == before ? had : Part.keysOf(after);
     int rank = rank(after);
@@ -81,28 +92,38 @@ record Postings(Context context, Mail mail) {
     for (int i = 0, j = 0; i < had.length || j < has.length; ) {
       int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
       long key = order < 0 ? had[i] : has[j];
-      int flags = order < 0 ? REMOVES : order > 0 ? ADDS : 0;
-      if (order >= 0 && !context.rescoring()) {
-        flags |= insists.test(key) ? PROBES | INSISTS : order > 0 || transformed ? PROBES : 0;
-      }
-      if (flags != 0 || reranked) {
-        mail.send(Channels.POSTINGS, key)
-            .fixed64(key)
-            .fixed64(entity)
-            .varint(flags | rank << FLAGS)
-            .fixed32(Long.hashCode(host));
+      int probes =
+          order < 0
+              ? 0
+              : probes(
+                  insists.test(key),
+                  curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW));
+      if (order != 0 || probes != 0 || reranked) {
+        post(key, order < 0 ? News.REMOVES : order > 0 ? News.ADDS : News.HOLDS, probes, rank);
       }
       i += order <= 0 ? 1 : 0;
       j += order >= 0 ? 1 : 0;
     }
   }
 
-  /** By key. */
-  static Groups<Posting> receive(Mail mail) {
-    Groups<Posting> postings = new Groups<>();
-    mail.receive(
-        Channels.POSTINGS,
-        in -> postings.add(in.fixed64(), new Posting(in.fixed64(), in.count(), in.fixed32())));
-    return postings;
+  /** Posts the same news of each key, and looks for candidates only by those that it insists on. */
+  void tell(News news, long[] keys, int rank, LongPredicate insists) {
+    for (long key : keys) {
+      post(key, news, probes(insists.test(key), false), rank);
+    }
+  }
+
+  private int probes(boolean insists, boolean ifRare) {
+    return context.rescoring() ? 0 : insists ? PROBES | INSISTS : ifRare ? PROBES : 0;
+  }
+
+  private void post(long key, News news, int probes, int rank) {
+    if (context.settings().placement() == Settings.Placement.EDGES) {
+      ByteWriter out = mail.post(Channels.POSTINGS, key).key(entity);
+      out.varint(news.ordinal() | probes | rank << FLAGS);
+      if (probes != 0) {
+        out.fixed32(Long.hashCode(host));
+      }
+    }
   }
 }

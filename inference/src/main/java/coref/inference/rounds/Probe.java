@@ -7,6 +7,9 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.model.Hashes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -31,59 +34,68 @@ record Probe(Context context, boolean pairing) implements Stage {
     Outcomes.apply(context, shard, mail);
     Table keys = context.tables().keys();
     long[] pairs = {0};
-    Postings.receive(mail)
-        .drain(
-            (key, news) -> {
-              byte[] stored = shard.get(keys, key);
-              Block block = Block.of(stored, news);
-              byte[] row = block.toRow();
-              if (block.holders() == 0) {
-                shard.delete(keys, key);
-              } else if (!Arrays.equals(row, stored)) {
-                shard.put(keys, key, row);
-              }
-              for (int i = 0; pairing && i < block.listed().size(); i++) {
-                pairs[0] +=
-                    block.listed().get(i).probes(block.holders()) ? pair(key, block, i, mail) : 0;
-              }
-            });
+    mail.byKey(
+        Channels.POSTINGS,
+        Posting::read,
+        (key, news) -> {
+          byte[] stored = shard.get(keys, key);
+          Block block = Block.of(stored, news);
+          byte[] row = block.toRow();
+          if (row.length == 0 && stored != null) {
+            shard.delete(keys, key);
+          } else if (row.length > 0 && !Arrays.equals(row, stored)) {
+            shard.put(keys, key, row);
+          }
+          for (int i = 0; pairing && block.listed().size() > 1 && i < block.listed().size(); i++) {
+            if (block.listed().get(i).probes(block.holders())) {
+              pairs[0] += pair(key, block, i, mail);
+            }
+          }
+        });
     tally.add(Counts.PAIRS, pairs[0]);
   }
 
+  /** Returns how many pairs it made. */
   private int pair(long key, Block block, int prober, Mail mail) {
-    List<Posting> listed = block.listed();
-    int pairs = 0;
-    if (block.holders() <= Block.CAP) {
-      for (int other = 0; other < listed.size(); other++) {
-        // Two probers are paired once, by the later.
-        if (other < prober || !listed.get(other).probes(block.holders())) {
-          pairs += pair(key, block, prober, other, mail);
-        }
+    Posting ours = block.listed().get(prober);
+    LongArrayList hosts = new LongArrayList();
+    int visitors = 0;
+    for (int other : others(key, block, prober)) {
+      Posting theirs = block.listed().get(other);
+      boolean probes = theirs.probes(block.holders());
+      if (other == prober || (probes && ours.company() == theirs.company())) {
+        continue;
       }
-      return pairs;
-    }
-    for (int other = 0; other < Math.min(LARGEST, listed.size()); other++) {
-      if (block.holders() <= HOT || listed.get(other).rank() >= VERY_LARGE) {
-        pairs += pair(key, block, prober, other, mail);
+      if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
+        hosts.add(theirs.entity());
+      } else if (!probes || block.holders() > Block.CAP) {
+        // In a small block two probers are paired once, by the later.
+        new Pair(key, block.holders(), new long[] {ours.entity()}).send(theirs.entity(), mail);
+        visitors++;
       }
     }
-    long seed = context.seed(key ^ listed.get(prober).entity());
-    for (int draw = 0; draw < OTHERS && block.holders() <= HOT; draw++) {
-      pairs += pair(key, block, prober, Math.floorMod(Hashes.of(seed, draw), listed.size()), mail);
+    if (!hosts.isEmpty()) {
+      new Pair(key, block.holders(), hosts.toLongArray()).send(ours.entity(), mail);
     }
-    return pairs;
+    return hosts.size() + visitors;
   }
 
-  private static int pair(long key, Block block, int prober, int other, Mail mail) {
-    Posting ours = block.listed().get(prober);
-    Posting theirs = block.listed().get(other);
-    if (prober == other || (theirs.probes(block.holders()) && ours.company() == theirs.company())) {
-      return 0;
+  /** The places in the block that the prober looks at. */
+  private IntList others(long key, Block block, int prober) {
+    List<Posting> listed = block.listed();
+    IntList others = new IntArrayList();
+    boolean small = block.holders() <= Block.CAP;
+    for (int other = 0; other < listed.size() && (small || other < LARGEST); other++) {
+      if (block.holders() <= HOT || listed.get(other).rank() >= VERY_LARGE) {
+        others.add(other);
+      }
     }
-    boolean oursTravels =
-        other < prober || (ours.rank() == theirs.rank() && !theirs.probes(block.holders()));
-    Pair pair = new Pair((oursTravels ? theirs : ours).entity(), key, block.holders());
-    pair.send((oursTravels ? ours : theirs).entity(), mail);
-    return 1;
+    if (!small && block.holders() <= HOT) {
+      long seed = context.seed(key ^ listed.get(prober).entity());
+      for (int draw = 0; draw < OTHERS; draw++) {
+        others.add(Math.floorMod(Hashes.of(seed, draw), listed.size()));
+      }
+    }
+    return others;
   }
 }

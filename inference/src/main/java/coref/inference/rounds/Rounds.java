@@ -54,7 +54,7 @@ final class Rounds {
         return;
       }
       Tally probed = run(new Probe(context, true));
-      boolean paired = probed.get(Counts.PAIRS) > 0;
+      boolean paired = probed.get(Counts.PAIRS) > 0 || context.looking();
       if (!paired || context.round() == context.settings().rounds()) {
         if (paired || current().get(Counts.PAGES_MOVED) > 0) {
           run(new Finish(context, paired));
@@ -63,11 +63,12 @@ final class Rounds {
       }
       beginRound();
       run(new Offer(context));
-      if (run(new Score(context)).get(Counts.EDGES) == 0) {
+      if (run(new Score(context)).get(Counts.EDGES) == 0 && !context.looking()) {
         return;
       }
       run(new Place(context));
       run(new Own(context));
+      context = context.withLooking(false);
     }
   }
 

@@ -15,7 +15,7 @@ record Scatter(Context context) implements Stage {
         context.tables().entities(),
         (entity, row) -> {
           long owner = randomOwner(entity, context, shard.sharding());
-          new Visit(entity, row, 0, 0, new long[0]).travel(owner, shard, mail, tally);
+          new Visit(entity, row, new long[0], 0, new long[0]).travel(owner, shard, mail, tally);
           return true;
         });
   }

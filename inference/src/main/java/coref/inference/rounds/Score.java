@@ -10,13 +10,13 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.Model;
 import coref.model.Summary;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -31,10 +31,31 @@ record Score(Context context) implements Stage {
   /** How many sub-entities of each side are tried for one offer. */
   private static final int SUB_ENTITIES = 3;
 
-  /** The best that can be gained, and the key that leads to it. */
-  private record Prospect(long key, long gain) {
+  /** A merge that loses less than this may pay once a newcomer has joined another entity. */
+  private static final long NEAR = 15L * Model.NAT;
+
+  /** If one key is shared and a merge loses more than this, parts hardly ever change sides. */
+  private static final long HOPELESS = 25L * Model.NAT;
+
+  /**
+   * The best that can be gained, and the key that leads to it.
+   *
+   * @param near whether they, or some of their parts, are nearly worth joining
+   */
+  private record Prospect(long key, long gain, boolean near) {
     Prospect or(Prospect other) {
-      return other.gain > gain ? other : this;
+      Prospect better = other.gain > gain ? other : this;
+      return new Prospect(better.key, better.gain, near || other.near);
+    }
+
+    /** The keys, with its own first. */
+    long[] before(long[] keys) {
+      for (int i = 1; i < keys.length; i++) {
+        if (keys[i] == key) {
+          LongArrays.swap(keys, 0, i);
+        }
+      }
+      return keys;
     }
   }
 
@@ -42,39 +63,54 @@ record Score(Context context) implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
     Effort effort = new Effort();
-    Offer.Copy.receive(mail)
-        .drain(
-            (host, copies) -> {
-              StoredEntity stored = context.load(host, shard, model);
-              if (stored == null) {
-                return; // Two keys shared a row of the index, and one named a retired entity.
-              }
-              Side ours = new Side(stored, model);
-              List<Edge> edges = new ArrayList<>();
-              long room = VISITOR_BYTES;
-              copies.sort(Comparator.comparingLong(Offer.Copy::entity));
-              for (Offer.Copy copy : copies) {
-                Side theirs = new Side(context.entity(copy.entity(), copy.row(), model), model);
-                Prospect best = prospect(ours, theirs, copy, effort);
-                if (best.gain > 0) {
-                  edges.add(new Edge(copy.entity(), host, best.key, room > 0 ? best.gain : 0));
-                  room -= copy.row().length;
-                }
-              }
-              edges.forEach(edge -> edge.send(edge.visitor(), mail));
-              edges.stream().max(Edge.WEAKEST_FIRST).ifPresent(best -> best.send(host, mail));
-              tally.add(Counts.EDGES, edges.size());
-            });
+    long[] edges = {0};
+    mail.byKey(
+        Channels.OFFERS,
+        Offer.Copy::read,
+        (host, copies) -> {
+          // It is gone if two keys shared a row of the index, and one named a retired entity.
+          StoredEntity stored = context.load(host, shard, model);
+          if (stored != null) {
+            edges[0] += score(new Side(stored, model), copies, mail, effort);
+          }
+        });
+    tally.add(Counts.EDGES, edges[0]);
     Counts.add(effort, tally);
+  }
+
+  /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
+  private int score(Side ours, List<Offer.Copy> copies, Mail mail, Effort effort) {
+    long host = ours.entity.id();
+    List<Edge> edges = new ArrayList<>();
+    long room = VISITOR_BYTES;
+    copies.sort(Comparator.comparingLong(Offer.Copy::entity));
+    for (Offer.Copy copy : copies) {
+      Side theirs = new Side(context.entity(copy.entity(), copy.row(), ours.model), ours.model);
+      Prospect best = prospect(ours, theirs, copy, effort);
+      if (best.gain > 0) {
+        edges.add(
+            new Edge(copy.entity(), host, best.before(copy.keys()), room > 0 ? best.gain : 0));
+        room -= copy.row().length;
+      } else if (best.near && context.looking()) {
+        Edge near = new Edge(copy.entity(), host, copy.keys(), Edge.NEAR);
+        near.send(context.lists(theirs.entity) ? host : copy.entity(), mail);
+      }
+    }
+    edges.forEach(edge -> edge.send(edge.visitor(), mail));
+    if (!edges.isEmpty()) {
+      Collections.max(edges, Edge.WEAKEST_FIRST).send(host, mail);
+    }
+    return edges.size();
   }
 
   private static Prospect prospect(Side host, Side visitor, Offer.Copy copy, Effort effort) {
     effort.score(Math.min(host.summary.size(), visitor.summary.size()));
-    Prospect merge = new Prospect(copy.key(), host.summary.gain(visitor.summary));
-    if (merge.gain > 0 || !copy.close() || host.summary.size() + visitor.summary.size() == 2) {
+    long gain = host.summary.gain(visitor.summary);
+    long[] keys = copy.keys();
+    Prospect merge = new Prospect(keys[0], gain, gain > -NEAR && copy.close());
+    if (gain > 0 || !copy.close() || (keys.length == 1 && gain < -HOPELESS)) {
       return merge;
     }
-    long[] keys = Part.keysOf(visitor.entity.parts());
     return merge
         .or(visitor.defection(keys, host, effort))
         .or(host.defection(keys, visitor, effort));
@@ -85,9 +121,6 @@ record Score(Context context) implements Stage {
     private final Model model;
     private final StoredEntity entity;
     private final Summary summary;
-
-    /** For each key, the parts that hold it, one bit each. Sealing keeps parts few enough. */
-    private Long2LongMap holders;
 
     private final Long2ObjectMap<SubEntity> subEntities = new Long2ObjectOpenHashMap<>(0);
 
@@ -102,15 +135,15 @@ record Score(Context context) implements Stage {
 
     /** The best of a few moves to the other side, each of the holders of one shared key. */
     Prospect defection(long[] keys, Side other, Effort effort) {
-      Prospect best = new Prospect(0, 0);
+      Prospect best = new Prospect(0, 0, false);
       LongSet tried = new LongArraySet();
       for (int i = 0; i < keys.length && summary.size() > 1 && tried.size() < SUB_ENTITIES; i++) {
         long parts = holdersOf(keys[i]);
-        if (isWorthTrying(parts) && other.holdersOf(keys[i]) != 0 && tried.add(parts)) {
+        if (isWorthTrying(parts) && tried.add(parts)) {
           SubEntity leaving = subEntities.computeIfAbsent(parts, this::subEntity);
           effort.score(Math.min(leaving.summary.size(), other.summary.size()));
           long gain = other.summary.gain(leaving.summary);
-          best = best.or(new Prospect(keys[i], gain > 0 ? gain - leaving.held : 0));
+          best = best.or(new Prospect(keys[i], gain > 0 ? gain - leaving.held : 0, gain > 0));
         }
       }
       return best;
@@ -122,16 +155,15 @@ record Score(Context context) implements Stage {
       return count > 0 && count < entity.parts().size() && (count == 1 || summary.size() <= 256);
     }
 
+    /** The parts that hold the key, one bit each. Sealing keeps parts few enough. */
     private long holdersOf(long key) {
-      if (holders == null) {
-        holders = new Long2LongOpenHashMap();
-        for (int part = 0; part < entity.parts().size(); part++) {
-          for (long held : entity.parts().get(part).keys()) {
-            holders.put(held, holders.get(held) | (1L << part));
-          }
+      long holders = 0;
+      for (int part = 0; part < entity.parts().size(); part++) {
+        for (long held : entity.parts().get(part).keys()) {
+          holders |= held == key ? 1L << part : 0;
         }
       }
-      return holders.get(key);
+      return holders;
     }
 
     private SubEntity subEntity(long parts) {

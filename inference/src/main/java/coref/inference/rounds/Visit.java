@@ -10,19 +10,13 @@ import coref.model.ByteReader;
  * An entity that goes to the owner of a super-entity for one round.
  *
  * @param row the entity, or no bytes if it is the host and stays at home
- * @param key the key of the edge that it follows
+ * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
  */
-record Visit(long entity, byte[] row, long key, long gain, long[] otherKeys) {
+record Visit(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
   void send(long host, Mail mail) {
-    mail.send(Channels.VISITS, host)
-        .fixed64(host)
-        .fixed64(entity)
-        .bytes(row)
-        .fixed64(key)
-        .varint(gain)
-        .longs(otherKeys);
+    mail.post(Channels.VISITS, host).key(entity).bytes(row).keys(keys).varint(gain).keys(otherKeys);
   }
 
   /** Sends it, and counts its mentions as moved if the host is on another shard. */
@@ -33,15 +27,11 @@ record Visit(long entity, byte[] row, long key, long gain, long[] otherKeys) {
     }
   }
 
-  /** By host. */
-  static Groups<Visit> receive(Mail mail) {
-    Groups<Visit> visits = new Groups<>();
-    mail.receive(
-        Channels.VISITS,
-        in ->
-            visits.add(
-                in.fixed64(),
-                new Visit(in.fixed64(), in.bytes(), in.fixed64(), in.varint(), in.longs())));
-    return visits;
+  static Visit read(ByteReader in) {
+    return new Visit(in.key(), in.bytes(), in.keys(), in.varint(), in.keys());
+  }
+
+  boolean stays() {
+    return row.length == 0;
   }
 }

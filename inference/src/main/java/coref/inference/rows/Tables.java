@@ -31,6 +31,9 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
   /** Entity id to the keys by which it has candidates that no round has scored yet. */
   public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
 
+  /** Entity id to its keys, for each new entity that the key index does not list yet. */
+  public static final Table UNLISTED = new Table(6, "unlisted", Kind.SCRATCH);
+
   public static Tables of(int generation) {
     int first = 16 + 4 * generation;
     return new Tables(

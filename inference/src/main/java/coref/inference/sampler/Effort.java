@@ -12,6 +12,12 @@ public final class Effort {
     work += cost;
   }
 
+  /** Counts a merge that was scored and made without a sampler. */
+  public void merge(long cost) {
+    score(cost);
+    accept();
+  }
+
   void spend(long cost) {
     work += cost;
   }

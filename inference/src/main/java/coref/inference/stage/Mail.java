@@ -4,9 +4,12 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What one shard received from the stage before, and what it sends to the stage after. Channels
@@ -21,6 +24,9 @@ public final class Mail {
   private final List<Packet> received;
   private final List<Packet> sent = new ArrayList<>();
   private final Int2ObjectMap<ByteWriter> open = new Int2ObjectLinkedOpenHashMap<>();
+  private final ByteWriter draft = new ByteWriter();
+  private int draftChannel = -1;
+  private long draftKey;
 
   public Mail(int shard, Sharding sharding, List<Packet> received) {
     this.shard = shard;
@@ -53,8 +59,66 @@ public final class Mail {
     return out;
   }
 
+  /** Begins a message about a key, for {@link #byKey}. Finish it before beginning another. */
+  public ByteWriter post(int channel, long key) {
+    dispatch();
+    draftChannel = channel;
+    draftKey = key;
+    return draft.clear();
+  }
+
+  /**
+   * Visits what was {@linkplain #post posted} on the channel by ascending key, which is the order
+   * in which rows are cheapest to read. A message is decoded only when its turn comes.
+   */
+  public <T> void byKey(int channel, Function<ByteReader, T> decoder, Visitor<T> visitor) {
+    List<ByteReader> readers = new ArrayList<>();
+    LongArrayList keyList = new LongArrayList();
+    LongArrayList placeList = new LongArrayList();
+    for (Packet packet : received) {
+      if (packet.channel() == channel) {
+        ByteReader in = new ByteReader(packet.bytes());
+        while (in.hasMore()) {
+          keyList.add(in.key());
+          int length = in.count();
+          placeList.add((long) readers.size() << Integer.SIZE | in.position());
+          in.seek(in.position() + length);
+        }
+        readers.add(in);
+      }
+    }
+    long[] keys = keyList.elements();
+    long[] places = placeList.elements();
+    int count = keyList.size();
+    LongArrays.radixSort(keys, places, 0, count);
+    for (int from = 0, to = 0; from < count; from = to) {
+      while (to < count && keys[to] == keys[from]) {
+        to++;
+      }
+      List<T> group = new ArrayList<>(to - from);
+      for (int i = from; i < to; i++) {
+        ByteReader in = readers.get((int) (places[i] >>> Integer.SIZE));
+        group.add(decoder.apply(in.seek((int) places[i])));
+      }
+      visitor.visit(keys[from], group);
+    }
+  }
+
+  /** Takes the messages about one key, in the order of their senders. It may change the list. */
+  public interface Visitor<T> {
+    void visit(long key, List<T> messages);
+  }
+
+  private void dispatch() {
+    if (draftChannel >= 0) {
+      send(draftChannel, draftKey).key(draftKey).bytes(draft);
+      draftChannel = -1;
+    }
+  }
+
   /** Ends the stage's sending, and returns what it sent. */
   public List<Packet> close() {
+    dispatch();
     open.int2ObjectEntrySet().forEach(entry -> seal(entry.getIntKey(), entry.getValue()));
     open.clear();
     return sent;

@@ -10,7 +10,7 @@ public record Sharding(int shards) implements Serializable {
   public static final int BUCKETS = 1 << 16;
 
   /** A key whose lowest so many bits are zero is short: files store it in fewer bytes. */
-  public static final int SHORT_KEY_ZEROS = 23;
+  public static final int SHORT_KEY_ZEROS = 24;
 
   private static final int LOW_BITS = 47;
   private static final long LOW = (1L << LOW_BITS) - 1;
@@ -26,7 +26,7 @@ public record Sharding(int shards) implements Serializable {
     return hash & Long.MAX_VALUE;
   }
 
-  /** A key of 40 bits for a hash, for a table in which two hashes may share a row. */
+  /** A key of 39 bits for a hash, for a table in which two hashes may share a row. */
   public static long shortKey(long hash) {
     return key(hash) & -(1L << SHORT_KEY_ZEROS);
   }

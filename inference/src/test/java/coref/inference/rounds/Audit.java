@@ -12,7 +12,6 @@ import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Members;
 import coref.inference.rows.Resolution;
-import coref.inference.stage.Sharding;
 import coref.model.Decision;
 import coref.model.Mention;
 import coref.model.factors.Ties;
@@ -38,6 +37,7 @@ final class Audit {
     Resolution resolution = resolver.resolution();
     Map<String, Long> entityOf = new HashMap<>();
     Map<Long, Set<Long>> holders = new HashMap<>();
+    Map<Long, Long> mentionsOf = new HashMap<>();
     List<Long> scores = new ArrayList<>();
     resolver.forEachEntity(
         (handles, entity) -> {
@@ -59,15 +59,18 @@ final class Audit {
           assertThat(stored.summary().score())
               .isEqualTo(Whole.of(stored.parts(), resolver.model()).summary().score())
               .isEqualTo(scores.get(scores.size() - 1));
-          for (long key : Part.keysOf(stored.parts())) {
-            holders.computeIfAbsent(Sharding.key(key), absent -> new HashSet<>()).add(entity);
+          for (Part part : stored.parts()) {
+            for (long key : part.keys()) {
+              holders.computeIfAbsent(key, absent -> new HashSet<>()).add(entity);
+              mentionsOf.merge(key, part.size(), Long::sum);
+            }
           }
         });
     assertThat(entityOf).hasSameSizeAs(expected);
     assertThat(resolution.mentions()).isEqualTo(expected.size());
     assertThat(resolution.entities()).isEqualTo(scores.size());
     assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
-    holders.forEach((key, entities) -> checkBlock(key, entities, resolver));
+    holders.forEach((key, entities) -> checkBlock(key, entities, mentionsOf.get(key), resolver));
     return entityOf;
   }
 
@@ -104,10 +107,13 @@ final class Audit {
     }
   }
 
-  private static void checkBlock(long key, Set<Long> entities, Resolver resolver) {
+  private static void checkBlock(long key, Set<Long> entities, long mentions, Resolver resolver) {
     Lookup index = resolver.at(key);
     Block block = Block.of(index.rows().get(index.tables().keys(), key), List.of());
-    assertThat(block.holders()).isEqualTo(entities.size());
+    assertThat(block.holders()).isLessThanOrEqualTo(entities.size());
+    if (mentions <= Block.CAP / 2) {
+      assertThat(block.holders()).as("of a block that was never full").isEqualTo(entities.size());
+    }
     assertThat(block.listed()).allMatch(posting -> entities.contains(posting.entity()));
   }
 }

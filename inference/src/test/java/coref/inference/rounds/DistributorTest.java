@@ -173,12 +173,13 @@ final class DistributorTest {
               Set<Long> owned = ConcurrentHashMap.newKeySet();
               return local.run(
                   (shard, mail, tally) -> {
-                    Visit.receive(mail)
-                        .drain(
-                            (host, group) -> {
-                              visits.addAndGet(group.size());
-                              assertThat(group).allMatch(visit -> owned.add(visit.entity()));
-                            });
+                    mail.byKey(
+                        Channels.VISITS,
+                        Visit::read,
+                        (host, group) -> {
+                          visits.addAndGet(group.size());
+                          assertThat(group).allMatch(visit -> owned.add(visit.entity()));
+                        });
                     stage.run(shard, mail, tally);
                   });
             }
