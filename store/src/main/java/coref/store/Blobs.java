@@ -3,6 +3,7 @@ package coref.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Durable, immutable files that any node can fetch: segments and models. */
 public interface Blobs {
@@ -17,6 +18,22 @@ public interface Blobs {
    *     know the blob for garbage
    */
   long put(Path file, long epoch) throws IOException;
+
+  /** Stores a segment, if possible on the nodes that serve its shard. */
+  default long put(Path file, long epoch, int shard) throws IOException {
+    return put(file, epoch);
+  }
+
+  /**
+   * Where this node keeps its share of the blobs, as files named by their ids, if they can be read
+   * in place. Any of them may be missing, incomplete or damaged, and none may be changed.
+   */
+  default Optional<Path> folderOnThisNode() {
+    return Optional.empty();
+  }
+
+  /** Reports that the blob's file in {@link #folderOnThisNode} is bad, so that it gets repaired. */
+  default void suspect(long id) {}
 
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;

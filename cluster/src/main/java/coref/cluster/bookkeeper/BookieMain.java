@@ -6,12 +6,15 @@ import coref.cluster.node.Child;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.placement.Destinations;
+import coref.cluster.placement.Placements;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +44,10 @@ public final class BookieMain {
       throw e;
     }
     LOG.info("The bookie is up");
-    Thread keeper =
-        new Thread(new Copies(node, ledgers, bookie, new Membership(ZooKeepers.connect(node))));
+    CuratorFramework curator = ZooKeepers.connect(node);
+    Membership membership = new Membership(curator);
+    ledgers.prefer(new Destinations(new Placements(curator), membership));
+    Thread keeper = new Thread(new Copies(node, ledgers, bookie, membership));
     keeper.setDaemon(true);
     keeper.start();
     BookieServer server = bookie.server();

@@ -47,7 +47,7 @@ final class Copies implements Runnable {
   @Override
   public void run() {
     try {
-      while (!refill.replacedDamage()) {
+      while (!refill.cachesDamage()) {
         try {
           step(membership.get());
         } catch (IOException e) {
@@ -55,7 +55,7 @@ final class Copies implements Runnable {
         }
         Thread.sleep(STEP_MILLIS);
       }
-      LOG.error("Replaced corrupt entries: check the disk. Restarting, to empty the read cache");
+      LOG.error("Restarting, to rid the read cache of corrupt entries");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -72,7 +72,7 @@ final class Copies implements Runnable {
     if (refill.step() > 0) {
       rebuild.checkAllAgain();
     }
-    if (!refilled && refill.complete() && !refill.replacedDamage()) {
+    if (!refilled && refill.complete() && !refill.cachesDamage()) {
       census.setRefilling(node.address(), false);
       refilled = true;
       LOG.info("This bookie has every entry that it should");

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * index each later entry at the wrong place, and delete the journal that holds the good copy. A new
  * process replays the journal into a new log.
  */
-final class FailStopStorage extends DbLedgerStorage {
+abstract class FailStopStorage extends DbLedgerStorage {
   private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
   private static final Set<String> WRITES = Set.of("addEntry", "flush");
 
@@ -54,6 +54,9 @@ final class FailStopStorage extends DbLedgerStorage {
         readAheadBytes);
   }
 
+  /** Makes durable whatever else the entries need, before their journal may be deleted. */
+  abstract void beforeFlush() throws IOException;
+
   /** Also writes the index. */
   @Override
   public void checkpoint(Checkpoint checkpoint) {
@@ -79,6 +82,9 @@ final class FailStopStorage extends DbLedgerStorage {
   private synchronized Object write(EntryLogger logs, Method method, Object[] args)
       throws Throwable {
     try {
+      if (method.getName().equals("flush")) {
+        beforeFlush();
+      }
       return call(logs, method, args);
     } catch (IOException e) {
       halt(e);

@@ -4,17 +4,20 @@ import static coref.cluster.node.NodeConfig.COPIES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.BKException;
@@ -111,6 +114,7 @@ public final class Ledgers implements AutoCloseable {
     settings.setMetadataServiceUri(METADATA_URI);
     settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
     settings.setEnableBookieAddressTracking(false).setBookieAddressResolverEnabled(false);
+    settings.setEnsemblePlacementPolicy(Ensembles.class);
     settings.setNumIOThreads(1).setNumWorkerThreads(1);
     // A silent bookie is replaced after two to three seconds, and avoided for a while.
     settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
@@ -124,7 +128,12 @@ public final class Ledgers implements AutoCloseable {
     return settings;
   }
 
-  public CompletableFuture<WriteAdvHandle> create(long id) {
+  /** From now on, new and rebuilt copies of a shard's segments go to these nodes if they can. */
+  public void prefer(IntFunction<List<Address>> serversOfShard) {
+    ((Ensembles) client.getClientCtx().getPlacementPolicy()).prefer(serversOfShard);
+  }
+
+  public CompletableFuture<WriteAdvHandle> create(long id, Map<String, byte[]> metadata) {
     return client
         .newCreateLedgerOp()
         .withEnsembleSize(COPIES)
@@ -132,6 +141,7 @@ public final class Ledgers implements AutoCloseable {
         .withAckQuorumSize(COPIES)
         .withDigestType(DigestType.CRC32C)
         .withPassword(NO_PASSWORD)
+        .withCustomMetadata(metadata)
         .makeAdv()
         .withLedgerId(id)
         .execute();

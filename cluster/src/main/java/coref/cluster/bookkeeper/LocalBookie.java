@@ -14,10 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.CheckpointSource;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
-import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.net.BookieId;
@@ -31,7 +30,7 @@ import org.apache.bookkeeper.util.DiskChecker;
  * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
  * that check, and an empty one is welcome, since {@link Copies} refills both.
  */
-record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
+record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
   private static final long MB = 1 << 20;
 
@@ -58,6 +57,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
       DurableFiles.sync(Files.createDirectories(folder(node).resolve(name).resolve("current")));
       DurableFiles.sync(folder(node).resolve(name));
     }
+    Files.createDirectories(BlobFiles.folder(node));
     DurableFiles.sync(folder(node));
     DurableFiles.sync(folder(node).getParent());
     ServerConfiguration settings = settings(node);
@@ -67,9 +67,10 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
           DiskChecker disk = BookieResources.createDiskChecker(settings);
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
-          LedgerStorage storage =
-              BookieResources.createLedgerStorage(
-                  settings, ledgers.client().getLedgerManager(), dirs, dirs, NO_STATS, allocator);
+          BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
+          storage.initialize(
+              settings, ledgers.client().getLedgerManager(), dirs, dirs, NO_STATS, allocator);
+          storage.setCheckpointSource(CheckpointSource.DEFAULT);
           BookieImpl bookie =
               new BookieImpl(
                   settings,
@@ -88,7 +89,7 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
           if (!server.isRunning()) {
             throw new IOException("The bookie could not replay its journal: see logs/bookie.log");
           }
-          return new LocalBookie(id(node.address()), server, (DbLedgerStorage) storage);
+          return new LocalBookie(id(node.address()), server, storage);
         });
   }
 
@@ -110,9 +111,9 @@ record LocalBookie(BookieId id, BookieServer server, DbLedgerStorage storage) {
     settings.setProperty("journalPreAllocSizeMB", 4);
 
     settings.setLedgerDirNames(new String[] {folder(node).resolve("ledgers").toString()});
-    settings.setLedgerStorageClass(FailStopStorage.class.getName());
+    settings.setLedgerStorageClass(BookieStorage.class.getName());
     settings.setFlushInterval(10_000);
-    settings.setProperty("dbStorage_writeCacheMaxSizeMb", 48);
+    settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
     settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 8);
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);

@@ -39,9 +39,11 @@ final class Refill {
   /** Peers that failed in this step. They are asked last: a silent one costs seconds each time. */
   private final Set<BookieId> unreliable = new HashSet<>();
 
-  private boolean scrubbing;
+  /** Those of the unchecked whose entries are to be read, and not only looked up. */
+  private final Set<Long> doubted = new HashSet<>();
+
   private boolean failed;
-  private boolean replacedDamage;
+  private boolean cachesDamage;
 
   Refill(Ledgers ledgers, LocalBookie bookie) {
     this.ledgers = ledgers;
@@ -51,7 +53,9 @@ final class Refill {
   /** With {@code scrub}, each entry is read and its digest checked, not only looked up. */
   void checkAllAgain(boolean scrub) throws IOException {
     unchecked.addAll(ledgers.list());
-    scrubbing = scrub || (scrubbing && failed);
+    if (scrub) {
+      doubted.addAll(unchecked);
+    }
   }
 
   /** Whether the last step left nothing unchecked but unfinished ledgers. */
@@ -59,13 +63,15 @@ final class Refill {
     return !failed;
   }
 
-  /** Whether it has written over a damaged entry, which the bookie's read cache may still hold. */
-  boolean replacedDamage() {
-    return replacedDamage;
+  /** Whether the bookie's read cache still holds a damaged entry that has been written over. */
+  boolean cachesDamage() {
+    return cachesDamage;
   }
 
   /** Tries each unchecked ledger, and returns how many entries it copied. */
   long step() throws IOException {
+    doubted.addAll(bookie.storage().blobs().takeSuspects());
+    unchecked.addAll(doubted);
     List<LedgerMetadata> mine = new Census(ledgers).describe(List.copyOf(unchecked));
     mine.removeIf(ledger -> !Census.bookiesOf(ledger).contains(bookie.id()));
     unchecked.clear();
@@ -88,6 +94,7 @@ final class Refill {
         failed = true;
       }
     }
+    doubted.retainAll(unchecked);
     if (copied > 0) {
       bookie.storage().flush();
       LOG.info("Checked {} ledgers, and copied {} missing entries", mine.size(), copied);
@@ -106,19 +113,27 @@ final class Refill {
             UnpooledByteBufAllocator.DEFAULT,
             /* useV2Protocol= */ false);
     int copied = 0;
+    List<Long> replaced = new ArrayList<>();
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
       if (holders.remove(bookie.id())
-          && !(scrubbing ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
+          && !(doubted.contains(id) ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
         if (bookie.server().getBookie().isReadOnly()) {
           throw new IOException("this bookie takes no entries now");
         }
         byte[] intact = fetch(id, entry, holders, digests);
         bookie.storage().setMasterKey(id, DigestManager.generateMasterKey(password));
-        replacedDamage |= isIndexed(id, entry);
+        if (isIndexed(id, entry)) {
+          replaced.add(entry);
+        }
         bookie.storage().addEntry(Unpooled.wrappedBuffer(intact));
         copied++;
       }
+    }
+    if (!replaced.isEmpty()) {
+      LOG.error("Replaced {} corrupt entries of ledger {}: check the disk", replaced.size(), id);
+      bookie.storage().flush();
+      cachesDamage |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, digests));
     }
     return copied;
   }

@@ -1,10 +1,12 @@
 package coref.cluster.distributor;
 
 import coref.cluster.node.NodeConfig;
+import coref.cluster.placement.Destinations;
+import coref.cluster.placement.Placements;
 import coref.cluster.spark.SparkExecutor;
 import coref.cluster.storage.ClusterStorage;
+import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.Storage;
 import coref.store.epoch.Site;
 import coref.store.segment.SegmentFolder;
 import java.io.IOException;
@@ -32,7 +34,8 @@ public final class ExecutorMain {
   private static void serve(NodeConfig node) throws IOException, InterruptedException {
     CuratorFramework curator = ZooKeepers.connect(node);
     curator.blockUntilConnected();
-    Storage storage = ClusterStorage.open(node, curator);
+    ClusterStorage storage = ClusterStorage.open(node, curator);
+    storage.prefer(new Destinations(new Placements(curator), new Membership(curator)));
     SparkExecutor executor =
         new SparkExecutor(
             node, new Site(storage, new SegmentFolder(node.segments(), storage.blobs())));

@@ -12,9 +12,11 @@ import coref.store.EpochPointer;
 import coref.store.IngestLog;
 import coref.store.Storage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.apache.curator.framework.CuratorFramework;
 
 /** One process's handle on the cluster's storage. Thread-safe. */
@@ -57,6 +59,11 @@ public final class ClusterStorage implements Storage {
     return new ClusterStorage(node, curator, ledgers, latest, Optional.of(leaderZnode));
   }
 
+  /** Has each shard's segments stored on these nodes, where it can. */
+  public void prefer(IntFunction<List<Address>> serversOfShard) {
+    ledgers.onceConnected(connected -> connected.prefer(serversOfShard));
+  }
+
   @Override
   public IngestLog log() {
     return log;
@@ -64,7 +71,7 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public Blobs blobs() {
-    return new LedgerBlobs(ledgers);
+    return new LedgerBlobs(node, ledgers);
   }
 
   @Override

@@ -5,6 +5,7 @@ import coref.cluster.node.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +45,14 @@ final class LazyLedgers implements AutoCloseable {
     return Ledgers.await(ledgers, PATIENCE);
   }
 
+  void onceConnected(Consumer<Ledgers> action) {
+    var unused = ledgers.thenAccept(action);
+  }
+
   @Override
   public void close() {
     if (!ledgers.completeExceptionally(new IOException("The storage is closed"))) {
-      var unused = ledgers.thenAccept(Ledgers::close);
+      onceConnected(Ledgers::close);
     }
   }
 }

@@ -174,7 +174,7 @@ final class LedgerAppender implements IngestLog.Appender {
     }
     // The znode comes first, so a ledger without one is garbage.
     stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
-    ledger = await(ledgers.get().create(stream.id()), deadline);
+    ledger = await(ledgers.get().create(stream.id(), Map.of()), deadline);
   }
 
   /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */

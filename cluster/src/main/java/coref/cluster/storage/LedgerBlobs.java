@@ -1,8 +1,12 @@
 package coref.cluster.storage;
 
-import com.github.luben.zstd.Zstd;
+import static coref.cluster.bookkeeper.BlobFiles.ENTRY_BYTES;
+
+import coref.cluster.bookkeeper.BlobFiles;
+import coref.cluster.bookkeeper.Ensembles;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.node.NodeConfig;
 import coref.store.Blobs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,22 +17,17 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Each blob is one closed ledger, whose id is the blob's.
- *
- * <p>Each entry is a Zstandard frame. These three copies are only ever read whole, so they can be
- * compressed where the nodes' copies, which are read row by row, cannot afford to be.
- */
+/** Each blob is one closed ledger, whose id is the blob's. */
 final class LedgerBlobs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobs.class);
-  private static final int ENTRY_BYTES = 256 << 10;
-  private static final int LEVEL = 3;
 
   /**
    * Entries in flight, for each attempt. With more, a busy bookie misses its deadline and is taken
@@ -36,18 +35,34 @@ final class LedgerBlobs implements Blobs {
    */
   private static final int[] WINDOWS = {8, 2, 1};
 
+  private final NodeConfig node;
   private final LazyLedgers ledgers;
 
-  LedgerBlobs(LazyLedgers ledgers) {
+  LedgerBlobs(NodeConfig node, LazyLedgers ledgers) {
+    this.node = node;
     this.ledgers = ledgers;
   }
 
   @Override
+  public Optional<Path> folderOnThisNode() {
+    return Optional.of(BlobFiles.folder(node));
+  }
+
+  @Override
   public long put(Path file, long epoch) throws IOException {
+    return put(file, epoch, Map.of());
+  }
+
+  @Override
+  public long put(Path file, long epoch, int shard) throws IOException {
+    return put(file, epoch, Ensembles.forShard(shard));
+  }
+
+  private long put(Path file, long epoch, Map<String, byte[]> metadata) throws IOException {
     IOException failure = null;
     for (int window : WINDOWS) {
       try {
-        return write(file, LedgerIds.newBlob(epoch), window);
+        return write(file, LedgerIds.newBlob(epoch), metadata, window);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -59,9 +74,10 @@ final class LedgerBlobs implements Blobs {
     throw failure;
   }
 
-  private long write(Path file, long id, int window) throws IOException {
+  private long write(Path file, long id, Map<String, byte[]> metadata, int window)
+      throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id));
+      WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id, metadata));
       Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
       long entry = 0;
       for (byte[] bytes = in.readNBytes(ENTRY_BYTES);
@@ -70,7 +86,7 @@ final class LedgerBlobs implements Blobs {
         if (inFlight.size() == window) {
           Ledgers.await(inFlight.remove());
         }
-        inFlight.add(ledger.writeAsync(entry++, Zstd.compress(bytes, LEVEL)));
+        inFlight.add(ledger.writeAsync(entry++, bytes));
       }
       for (CompletableFuture<Long> write : inFlight) {
         Ledgers.await(write);
@@ -88,14 +104,19 @@ final class LedgerBlobs implements Blobs {
         throw new IOException("Blob %d is not complete".formatted(id));
       }
       try (OutputStream out = Files.newOutputStream(file)) {
-        Ledgers.read(
-            ledger,
-            0,
-            ledger.getLedgerMetadata().getLastEntryId() + 1,
-            frame -> out.write(Zstd.decompress(frame)));
+        Ledgers.read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
       }
     } finally {
       var unused = ledger.closeAsync();
+    }
+  }
+
+  @Override
+  public void suspect(long id) {
+    try {
+      BlobFiles.suspect(node, id);
+    } catch (IOException e) {
+      LOG.warn("Blob {} will not be checked until the next scrub: {}", id, e.toString());
     }
   }
 

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -119,6 +120,26 @@ class ClusterStorageTest extends StorageContract {
       Thread.sleep(50); // For the reader to take a lease on this epoch.
     }
     reading.get();
+  }
+
+  @Test
+  void aBlobIsAFileOnItsNodesThatIsRepairedWhenSuspectedAndGoesWithIt() throws Exception {
+    byte[] noise = new byte[600_000];
+    new Random(1).nextBytes(noise);
+    Path original = Files.write(dir.resolve("noise"), noise);
+    Blobs blobs = rig.storage(1).blobs();
+    long blob = Rig.retry(() -> blobs.put(original, 1, 0));
+    Path file = blobs.folderOnThisNode().orElseThrow().resolve(Long.toString(blob));
+    assertThat(file).hasSameBinaryContentAs(original);
+
+    Files.write(file, new byte[300_000]);
+    blobs.fetch(blob, dir.resolve("fetched"));
+    assertThat(dir.resolve("fetched")).hasSameBinaryContentAs(original);
+    blobs.suspect(blob);
+    Rig.await("the repair", () -> Files.mismatch(file, original) < 0);
+
+    blobs.delete(blob);
+    Rig.await("the file to go", () -> !Files.exists(file));
   }
 
   @Test

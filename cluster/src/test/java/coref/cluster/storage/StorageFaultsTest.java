@@ -176,7 +176,13 @@ class StorageFaultsTest {
     try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
       rig.up(3);
       ClusterStorage storage = rig.storage(0);
-      write(storage, storage.log().appender());
+      IngestLog.Appender appender = storage.log().appender();
+      write(storage, appender);
+      for (int i = 0; i < 3; i++) {
+        String id = Integer.toString(i).repeat(600_000);
+        Rig.retry(() -> appender.append(batch(id)).get());
+        acknowledged.add(id);
+      }
       long bookie = rig.pid(0, "bookie");
       assertThat(limitFileSize(bookie, "1000000").waitFor()).isZero();
       Rig.signal("STOP", rig.pid(1, "bookie"));
@@ -194,7 +200,6 @@ class StorageFaultsTest {
       String id = "m" + acknowledged.size();
       Rig.retry(() -> appender.append(batch(id)).get());
       acknowledged.add(id);
-      // Noise does not compress, so a bookie stores it as it is.
       byte[] noise = new byte[600_000];
       new Random(acknowledged.size()).nextBytes(noise);
       String text = new String(noise, ISO_8859_1);
@@ -234,7 +239,8 @@ class StorageFaultsTest {
   private void corruptBlobs(NodeConfig node) throws IOException {
     int changed = 0;
     try (Stream<Path> tree = Files.walk(node.path("bookie"))) {
-      for (Path file : tree.filter(it -> it.toString().matches(".*\\.(txn|log)")).toList()) {
+      for (Path file :
+          tree.filter(it -> it.toString().matches(".*(\\.txn|\\.log|/blobs/\\d+)")).toList()) {
         String before = Files.readString(file, ISO_8859_1);
         String after = before;
         for (String blob : blobs.values()) {

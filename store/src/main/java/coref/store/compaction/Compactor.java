@@ -57,6 +57,7 @@ public final class Compactor {
   private final long epoch;
   private final Limits limits;
   private final Family family;
+  private final int shard;
   private final Slice whole;
 
   /** From 0 to 1: as good as random, and the same when a task is run again. */
@@ -73,6 +74,7 @@ public final class Compactor {
     this.folder = folder;
     this.epoch = epoch;
     this.limits = limits;
+    this.shard = shard;
     this.whole = Slice.of(sharding, shard);
     this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
   }
@@ -193,6 +195,7 @@ public final class Compactor {
       throws IOException {
     return folder.write(
         epoch,
+        shard,
         family,
         slice.first(),
         slice.last(),

@@ -28,8 +28,8 @@ public final class StoredModels implements Models {
 
   private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
 
-  /** For each byte of a node's files: the new one, its copies on bookies, and the stages' mail. */
-  private static final int REFIT_ROOM = 4;
+  /** For each byte of a generation on this node: the new one, and the stages' mail. */
+  private static final double REFIT_ROOM = 1.5;
 
   private long epoch;
   private double generationShare;

@@ -13,8 +13,6 @@ interface Bytes {
    */
   byte[] copy(long from, int count);
 
-  default void close() {}
-
   static Bytes wrap(byte[] bytes) {
     return new Bytes() {
       @Override

@@ -3,7 +3,9 @@ package coref.store.segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
@@ -29,10 +31,26 @@ final class FileBytes implements Bytes {
 
   private final AsynchronousFileChannel channel;
   private final long length;
+  private volatile Path path;
 
   FileBytes(Path file) throws IOException {
+    path = file;
     channel = AsynchronousFileChannel.open(file, Set.of(StandardOpenOption.READ), CALLER);
     length = channel.size();
+  }
+
+  Path path() {
+    return path;
+  }
+
+  /** Closes the file if it cannot be moved. */
+  void moveTo(Path target) throws IOException {
+    try {
+      path = Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
   }
 
   @Override
@@ -81,8 +99,8 @@ final class FileBytes implements Bytes {
     }
   }
 
-  @Override
-  public void close() {
+  /** A read that is under way, or comes later, fails as if the file were corrupt. */
+  void close() {
     try {
       channel.close();
     } catch (IOException e) {

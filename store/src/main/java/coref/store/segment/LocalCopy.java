@@ -8,38 +8,58 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copy of one segment's file, open. It is fetched if it is missing or found corrupt.
- * Copies are never fsynced: one that a power cut has spoiled fails its checksum.
+ * A node's copy of one segment, open: the blob itself if it is stored here and intact, or else a
+ * fetched file. Both have the same bytes, so one can take the other's place under any reader.
+ * Fetched files are never fsynced: one that a power cut has spoiled fails its checksum.
  */
-final class LocalCopy {
+final class LocalCopy implements Bytes {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
+  /** One for a corrupt file, and one more in case the blob takes its place just then. */
+  private static final int REPEATS = 2;
+
   private final Segment segment;
-  private final Path file;
+  private final Path cached;
   private final Blobs blobs;
-
-  /** Corrupt ones too, since another thread may be in the middle of one. */
-  private final List<SegmentReader> opened = new ArrayList<>();
-
+  private volatile FileBytes file;
   private volatile SegmentReader reader;
 
-  LocalCopy(Segment segment, Path file, Blobs blobs) {
+  /** When the blob's file had last been changed, as of the last time that it was found bad. */
+  private long badAsOf;
+
+  private boolean closed;
+
+  LocalCopy(Segment segment, Path cached, Blobs blobs) {
     this.segment = segment;
-    this.file = file;
+    this.cached = cached;
     this.blobs = blobs;
+  }
+
+  /** Whether the segment's blob is on this node, as far as its length tells. */
+  static boolean seemsHere(Segment segment, Blobs blobs) {
+    return blobOf(segment, blobs)
+        .filter(blob -> blob.toFile().length() == segment.bytes())
+        .isPresent();
+  }
+
+  private static Optional<Path> blobOf(Segment segment, Blobs blobs) {
+    return blobs.folderOnThisNode().map(folder -> folder.resolve(Long.toString(segment.blob())));
   }
 
   void open() throws IOException {
     if (reader == null) {
-      replace(null);
+      synchronized (this) {
+        if (reader == null) {
+          replace(file);
+          reader = new SegmentReader(this);
+        }
+      }
     }
   }
 
@@ -47,52 +67,116 @@ final class LocalCopy {
     return reader;
   }
 
+  @Override
+  public long length() {
+    return segment.bytes();
+  }
+
+  @Override
+  public byte[] copy(long from, int count) {
+    return file.copy(from, count);
+  }
+
   /** Reads, and if that meets corruption, reads again from a fresh copy. */
   <T> T read(Function<SegmentReader, T> read) {
-    SegmentReader tried = reader;
-    try {
-      return read.apply(tried);
-    } catch (CorruptSegmentException e) {
-      return read.apply(repair(tried));
+    for (int repeats = 0; ; repeats++) {
+      FileBytes tried = file;
+      try {
+        return read.apply(reader);
+      } catch (CorruptSegmentException e) {
+        if (repeats == REPEATS) {
+          throw e;
+        }
+        repair(tried);
+      }
     }
   }
 
-  private SegmentReader repair(SegmentReader corrupt) {
+  /** Gives up a fetched file once the blob is here, as when the node's bookie has caught up. */
+  synchronized void preferTheBlob() throws IOException {
+    if (!closed && file != null && file.path().equals(cached) && seemsHere(segment, blobs)) {
+      FileBytes blob = openBlob();
+      if (blob != null) {
+        use(blob);
+        Files.deleteIfExists(cached);
+      }
+    }
+  }
+
+  boolean isDeleted() {
+    return file == null || !Files.exists(file.path());
+  }
+
+  /** Nobody may be reading, now or later. */
+  synchronized void close() {
+    closed = true;
+    if (reader != null) {
+      reader.close();
+    }
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void repair(FileBytes corrupt) {
     try {
       replace(corrupt);
-      return reader;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private synchronized void replace(SegmentReader old) throws IOException {
-    if (reader != old) {
-      return;
+  private synchronized void replace(FileBytes old) throws IOException {
+    if (file == old) {
+      FileBytes fresh = openBlob();
+      fresh = fresh == null ? openIfIntact(cached) : fresh;
+      use(fresh == null ? fetch() : fresh);
     }
-    SegmentReader fresh = openIfIntact(file);
-    if (fresh == null) {
-      Path fetched = SegmentFolder.temporaryBeside(file);
-      try {
-        DiskReserve.require(file.getParent(), segment.bytes());
-        blobs.fetch(segment.blob(), fetched);
-        fresh = openIfIntact(fetched);
-        if (fresh == null) {
-          throw new IOException(
-              "blob "
-                  + segment.blob()
-                  + " is not the segment that its snapshot names: restore it from a backup");
-        }
-        Files.move(fetched, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(fetched);
-      }
-    }
-    opened.add(fresh);
-    reader = fresh;
   }
 
-  private SegmentReader openIfIntact(Path path) throws IOException {
+  private void use(FileBytes fresh) {
+    FileBytes old = file;
+    file = fresh;
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  /** Null unless it is here and intact. */
+  private FileBytes openBlob() throws IOException {
+    Path path = blobOf(segment, blobs).orElse(null);
+    long changed = path == null ? 0 : path.toFile().lastModified();
+    if (changed == 0 || changed == badAsOf) {
+      return null;
+    }
+    FileBytes blob = openIfIntact(path);
+    if (blob == null) {
+      badAsOf = changed;
+      blobs.suspect(segment.blob());
+    }
+    return blob;
+  }
+
+  private FileBytes fetch() throws IOException {
+    Path fetched = SegmentFolder.temporaryBeside(cached);
+    try {
+      DiskReserve.require(cached.getParent(), segment.bytes());
+      blobs.fetch(segment.blob(), fetched);
+      FileBytes fresh = openIfIntact(fetched);
+      if (fresh == null) {
+        throw new IOException(
+            "blob "
+                + segment.blob()
+                + " is not the segment that its snapshot names: restore it from a backup");
+      }
+      fresh.moveTo(cached);
+      return fresh;
+    } finally {
+      Files.deleteIfExists(fetched);
+    }
+  }
+
+  private FileBytes openIfIntact(Path path) throws IOException {
     FileBytes bytes;
     try {
       bytes = new FileBytes(path);
@@ -103,17 +187,11 @@ final class LocalCopy {
       if (bytes.length() != segment.bytes() || bytes.checksum() != segment.checksum()) {
         throw new CorruptSegmentException("it fails its checksum");
       }
-      return new SegmentReader(bytes);
+      return bytes;
     } catch (CorruptSegmentException e) {
-      LOG.warn("{} is corrupt: {}", path, e.getMessage());
+      LOG.warn("{} is incomplete or corrupt: {}", path, e.getMessage());
       bytes.close();
       return null;
     }
-  }
-
-  /** Nobody may be reading, now or later. */
-  synchronized void close() {
-    opened.forEach(SegmentReader::close);
-    opened.clear();
   }
 }

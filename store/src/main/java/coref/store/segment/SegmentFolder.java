@@ -29,9 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copies of segments: a cache of {@link Blobs} that several processes may share, and that
- * may be lost at any time. A file stays while some process has a view of it, and about a minute
- * longer, unless the shard server {@linkplain #deleteReleased deletes it}. Thread-safe.
+ * A node's segments. One whose blob is stored on this node is read in place. The others are fetched
+ * into a cache that several processes may share, and that may be lost at any time. A file stays
+ * there while some process has a view of it, and about a minute longer, unless the shard server
+ * {@linkplain #deleteReleased deletes it} or its blob arrives. Thread-safe.
  */
 public final class SegmentFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFolder.class);
@@ -105,12 +106,13 @@ public final class SegmentFolder implements AutoCloseable {
   }
 
   /**
-   * Writes a segment for a range of keys, makes it durable, and keeps the file as this node's copy.
+   * Writes a segment for a range of keys, and makes it durable. The file stays as this node's copy,
+   * unless the blob itself is here.
    *
    * @return nothing if the segment would change nothing
    */
   public Optional<Segment> write(
-      long epoch, Family family, long firstKey, long lastKey, Contents contents)
+      long epoch, int shard, Family family, long firstKey, long lastKey, Contents contents)
       throws IOException {
     Path file = temporary();
     synchronized (this) {
@@ -128,8 +130,10 @@ public final class SegmentFolder implements AutoCloseable {
       }
       Segment segment =
           new Segment(
-              family, blobs.put(file, epoch), Files.size(file), checksum, firstKey, lastKey);
-      Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
+              family, blobs.put(file, epoch, shard), Files.size(file), checksum, firstKey, lastKey);
+      if (!LocalCopy.seemsHere(segment, blobs)) {
+        Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
+      }
       return Optional.of(segment);
     } finally {
       synchronized (this) {
@@ -139,11 +143,15 @@ public final class SegmentFolder implements AutoCloseable {
     }
   }
 
-  /** Whether the disk has so many times as much free as the folder's files take. */
+  /** Whether the disk has so many times as much free as the node's segments take. */
   public boolean hasRoomFor(double times) {
+    long taken = bytesIn(folder) + blobs.folderOnThisNode().map(SegmentFolder::bytesIn).orElse(0L);
+    return times * taken <= folder.toFile().getUsableSpace();
+  }
+
+  private static long bytesIn(Path folder) {
     File[] files = Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]);
-    return times * Arrays.stream(files).mapToLong(File::length).sum()
-        <= folder.toFile().getUsableSpace();
+    return Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   /** A name for a short-lived file. If its process dies, the file is swept away like any other. */
@@ -214,8 +222,7 @@ public final class SegmentFolder implements AutoCloseable {
         .removeIf(
             entry -> {
               Use use = entry.getValue();
-              boolean idle =
-                  use.views == 0 && (use.idleSweeps++ >= sweeps || !Files.exists(entry.getKey()));
+              boolean idle = use.views == 0 && (use.idleSweeps++ >= sweeps || use.copy.isDeleted());
               if (idle) {
                 use.copy.close();
               }
@@ -225,6 +232,7 @@ public final class SegmentFolder implements AutoCloseable {
 
   void sweep() {
     Set<Path> wanted;
+    List<LocalCopy> copies;
     synchronized (this) {
       if (!everOpened) {
         return;
@@ -232,9 +240,13 @@ public final class SegmentFolder implements AutoCloseable {
       closeIdle(SWEEPS_UNTIL_CLOSED);
       wanted = new HashSet<>(uses.keySet());
       wanted.addAll(writing);
+      copies = uses.values().stream().map(use -> use.copy).toList();
     }
     try {
       sweeper.sweep(wanted);
+      for (LocalCopy copy : copies) {
+        copy.preferTheBlob();
+      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("could not sweep {}: {}", folder, e.toString());
     }

@@ -13,13 +13,11 @@ public final class SegmentReader implements Layer {
   private static final int FOOTER_BYTES = 8;
   private static final int HEADER_BYTES = 12;
 
-  private final Bytes bytes;
   private final long cleared;
   private final List<Table> tables;
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
   SegmentReader(Bytes bytes) {
-    this.bytes = bytes;
     ByteReader contents = new ByteReader(contents(bytes));
     cleared = contents.fixed64();
     List<Table> found = new ArrayList<>();
@@ -82,9 +80,8 @@ public final class SegmentReader implements Layer {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
   }
 
-  /** Nobody may be reading, now or later. */
+  /** Frees the dictionaries. Nobody may be reading, now or later. */
   void close() {
     tables.forEach(table -> readers[table.id()].close());
-    bytes.close();
   }
 }

@@ -33,8 +33,10 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   public RowCursor cursor(int table, long first, long last) {
     return new RowCursor() {
       private final Function<SegmentReader, Boolean> step = this::step;
-      private SegmentReader source;
+
+      /** Null before the first step, and after one that failed. */
       private RowCursor rows;
+
       private long key = first - 1;
 
       @Override
@@ -43,11 +45,10 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
       }
 
       private boolean step(SegmentReader reader) {
-        if (reader != source) {
-          rows = reader.cursor(table, key + 1, last);
-          source = reader;
-        }
-        boolean more = rows.next();
+        RowCursor stepping = rows == null ? reader.cursor(table, key + 1, last) : rows;
+        rows = null;
+        boolean more = stepping.next();
+        rows = stepping;
         key = more ? rows.key() : key;
         return more;
       }

@@ -13,9 +13,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -30,7 +32,19 @@ final class SegmentFolderTest {
   /** Holds the one blob of each test. */
   private static final class OneBlob implements Blobs {
     final AtomicInteger fetches = new AtomicInteger();
+    final AtomicInteger suspicions = new AtomicInteger();
     byte[] bytes;
+    Path here;
+
+    @Override
+    public Optional<Path> folderOnThisNode() {
+      return Optional.ofNullable(here);
+    }
+
+    @Override
+    public void suspect(long id) {
+      suspicions.incrementAndGet();
+    }
 
     @Override
     public long put(Path file, long epoch) throws IOException {
@@ -70,6 +84,7 @@ final class SegmentFolderTest {
         folder
             .write(
                 1,
+                0,
                 Family.DIRECTORY,
                 0,
                 Long.MAX_VALUE,
@@ -161,6 +176,37 @@ final class SegmentFolderTest {
       sum += layer.bytes(PACKED.id(), 1000 + i % 8, 4000);
     }
     return sum;
+  }
+
+  @Test
+  void aBlobOnThisNodeIsReadInPlaceAndACopyStandsInOnlyWhileItIsBad(@TempDir Path here)
+      throws IOException {
+    blobs.here = here;
+    Path blob = Files.move(file, here.resolve("1"));
+    try (ShardView view = folder.open(stack)) {
+      requireEveryRow(view);
+      assertThat(path).isEmptyDirectory();
+
+      Files.setLastModifiedTime(Files.write(blob, new byte[10]), FileTime.fromMillis(1000));
+      requireEveryRow(view);
+      folder.sweep();
+      assertThat(file).exists();
+      assertThat(blobs.suspicions).hasValue(1);
+
+      Files.write(blob, blobs.bytes);
+      List<Long> keys = new ArrayList<>();
+      view.scan(
+          PACKED,
+          (key, row) -> {
+            if (key == ROWS / 2) {
+              folder.sweep();
+            }
+            return keys.add(key);
+          });
+      assertThat(keys).hasSize(ROWS);
+      assertThat(path).isEmptyDirectory();
+    }
+    assertThat(blobs.fetches).hasValue(1);
   }
 
   @Test
