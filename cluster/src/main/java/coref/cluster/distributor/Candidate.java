@@ -3,6 +3,7 @@ package coref.cluster.distributor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.ShardServers;
+import coref.cluster.spark.SparkDriver;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -12,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A process that stands for distributor. Until it is elected it holds a ZooKeeper session and
- * nothing else. It serves one {@link Term} and exits, and the supervisor starts the next candidate.
+ * A process that stands for distributor. It holds a ZooKeeper session and nothing else, until it
+ * is next in line: then it starts Spark, which takes ten seconds on a busy core. It serves one {@link Term} and exits, and the supervisor starts the next candidate.
  */
 public final class Candidate {
   private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);
@@ -33,16 +34,20 @@ public final class Candidate {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> exit(curator)));
     try {
       curator.blockUntilConnected();
-      String leaderZnode =
-          Election.win(
+      Election election =
+          new Election(
               curator,
               node.id(),
               () -> {
                 LOG.warn("Deposed");
                 exit(curator);
               });
+      election.awaitNextInLine();
+      SparkDriver driver = new SparkDriver(node);
+      LOG.info("Ready to lead");
+      String leaderZnode = election.win();
       LOG.info("Elected as {}", leaderZnode);
-      new Term(node, curator, leaderZnode, servers).serve();
+      new Term(node, curator, leaderZnode, driver, servers).serve();
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
@@ -35,23 +36,18 @@ final class DriverWatch {
     return (driver + " " + leaderZnode).getBytes(UTF_8);
   }
 
+  /** A driver, and whether its notice still stands. */
+  record Driver(Address address, BooleanSupplier leads) {}
+
   /** Waits for a driver that listens: the notice of a dead one stays until its session ends. */
-  Address await(Runnable whenReplaced) throws InterruptedException {
+  Driver await() throws InterruptedException {
     Optional<byte[]> notice = current();
     while (notice.isEmpty() || !listens(addressIn(notice.get()))) {
       MILLISECONDS.sleep(POLL_MILLIS);
       notice = current();
     }
     byte[] followed = notice.get();
-    Runnable check =
-        () -> {
-          if (!Arrays.equals(followed, current().orElse(null))) {
-            whenReplaced.run();
-          }
-        };
-    cache.listenable().addListener((type, before, after) -> check.run());
-    check.run();
-    return addressIn(followed);
+    return new Driver(addressIn(followed), () -> Arrays.equals(followed, current().orElse(null)));
   }
 
   private Optional<byte[]> current() {

@@ -1,7 +1,12 @@
 package coref.cluster.distributor;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
@@ -14,13 +19,17 @@ import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 final class Election {
   private static final String PATH = "/coref/distributor/candidates";
 
-  private Election() {}
+  /** A candidate moves up when the leader is lost, and its core is then needed for catching up. */
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(30);
 
-  /** Waits to be elected, and returns the leader's znode. */
-  static String win(CuratorFramework curator, String node, Runnable whenDeposed)
-      throws IOException, InterruptedException {
-    LeaderLatch latch = new LeaderLatch(curator, PATH, node);
-    CountDownLatch elected = new CountDownLatch(1);
+  private final CuratorFramework curator;
+  private final LeaderLatch latch;
+  private final CountDownLatch elected = new CountDownLatch(1);
+
+  /** Joins the line of candidates. */
+  Election(CuratorFramework curator, String node, Runnable whenDeposed) throws IOException {
+    this.curator = curator;
+    latch = new LeaderLatch(curator, PATH, node);
     latch.addListener(
         new LeaderLatchListener() {
           @Override
@@ -38,6 +47,31 @@ final class Election {
           latch.start();
           return latch;
         });
+  }
+
+  /** Waits until this candidate leads, or has been next in line for a while. */
+  void awaitNextInLine() throws InterruptedException {
+    for (int looks = 0; looks < 2; looks = isNextInLine() ? looks + 1 : 0) {
+      if (elected.await(LOOK_EVERY.toMillis(), MILLISECONDS)) {
+        return;
+      }
+    }
+  }
+
+  private boolean isNextInLine() {
+    try {
+      List<String> line =
+          ZooKeepers.call(() -> curator.getChildren().forPath(PATH)).stream()
+              .sorted(Comparator.comparing(name -> name.substring(name.lastIndexOf('-'))))
+              .toList();
+      return line.size() > 1 && (PATH + "/" + line.get(1)).equals(latch.getOurPath());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Waits to be elected, and returns the leader's znode. */
+  String win() throws InterruptedException {
     elected.await();
     return latch.getLastPathIsLeader();
   }

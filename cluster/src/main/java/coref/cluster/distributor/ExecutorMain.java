@@ -15,7 +15,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's executor. It serves one distributor and exits; the supervisor starts the next. */
+/** A node's executor. It serves one distributor after another. */
 public final class ExecutorMain {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorMain.class);
 
@@ -24,7 +24,6 @@ public final class ExecutorMain {
   public static void main(String[] args) {
     try {
       serve(NodeConfig.load(Path.of(args[0])));
-      exit("The distributor has let go");
     } catch (Exception e) {
       LOG.error("The executor failed", e);
       Runtime.getRuntime().halt(1);
@@ -39,12 +38,12 @@ public final class ExecutorMain {
     SparkExecutor executor =
         new SparkExecutor(
             node, new Site(storage, new SegmentFolder(node.segments(), storage.blobs())));
-    executor.serve(new DriverWatch(curator).await(() -> exit("The distributor no longer leads")));
-  }
-
-  /** An executor has nothing to save, and Spark's shutdown can wait long for a silent driver. */
-  private static void exit(String why) {
-    LOG.info("{}; starting afresh", why);
-    Runtime.getRuntime().halt(0);
+    DriverWatch drivers = new DriverWatch(curator);
+    while (true) {
+      DriverWatch.Driver driver = drivers.await();
+      LOG.info("Joining the driver at {}", driver.address());
+      executor.serve(driver.address(), driver.leads());
+      LOG.info("Left the driver at {}", driver.address());
+    }
   }
 }

@@ -43,10 +43,11 @@ final class Term {
   private long healthyAt = System.nanoTime();
   private boolean sharedFault;
 
-  Term(NodeConfig node, CuratorFramework curator, String leaderZnode, Candidate.Connector servers)
+  Term(NodeConfig node, CuratorFramework curator, String leaderZnode, SparkDriver driver, Candidate.Connector servers)
       throws IOException {
     this.node = node;
     this.leaderZnode = leaderZnode;
+    this.driver = driver;
     Membership members = new Membership(curator);
     Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
     placer =
@@ -58,7 +59,7 @@ final class Term {
             servers.connect(members),
             node.lostAfter().dividedBy(2));
     placer.advance();
-    driver = new SparkDriver(node, placer::current);
+    driver.follow(placer::current);
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(

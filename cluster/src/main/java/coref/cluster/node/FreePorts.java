@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds ports on the loopback address for a local cluster. */
-final class FreePorts {
+public final class FreePorts {
   private static final String HOST = "127.0.0.1";
 
   // Below the range that Linux gives to outgoing connections, which could take a port first.
@@ -22,7 +22,7 @@ final class FreePorts {
   private FreePorts() {}
 
   /** Consecutive blocks of ports for so many nodes, from the given port or from any. */
-  static List<Address> blocks(int nodes, Optional<Integer> first, List<Address> taken)
+  public static List<Address> blocks(int nodes, Optional<Integer> first, List<Address> taken)
       throws IOException {
     for (int i = 0; i < TRIES; i++) {
       int from =

@@ -1,65 +1,98 @@
 package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coref.cluster.placement.Placement;
-import coref.cluster.placement.Placement.Copies;
 import coref.cluster.placement.Runners;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The executors that have joined the driver, and which of them get each shard's tasks. */
+/** The executors that have joined the driver, how they are, and which of them get each shard. */
 final class Crew {
   private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
 
-  /** Long enough for a JVM to start, which is cheaper than fetching its shards elsewhere. */
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
-
-  /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
-  private record Situation(Placement placement, List<String> usable, Set<String> slow) {
-    List<List<String>> assign() {
-      List<List<String>> candidates = new ArrayList<>();
-      for (int shard = 0; shard < placement.shards() && !usable.isEmpty(); shard++) {
-        candidates.add(candidates(shard));
-      }
-      return Runners.balance(candidates);
+  /** A node's executor. */
+  record Seat(String node, String executor, int cores) {
+    /** In Spark's notation. */
+    String location() {
+      return "executor_" + hostOf(node) + "_" + executor;
     }
 
-    private List<String> candidates(int shard) {
-      Copies copies = placement.copies().get(shard);
-      List<String> keepers = copies.keepers().stream().filter(usable::contains).toList();
-      if (keepers.isEmpty()) {
-        return List.of(usable.get(shard % usable.size()));
-      }
-      List<String> quick = keepers.stream().filter(node -> !slow.contains(node)).toList();
-      return (quick.isEmpty() ? keepers : quick).stream().limit(Placement.HOLDERS).toList();
+    /** Deals parts to its cores, in order. */
+    List<List<Integer>> deal(List<Integer> parts) {
+      return Lists.partition(parts, (parts.size() + cores - 1) / cores);
+    }
+  }
+
+  /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
+  private record Situation(Placement placement, SortedMap<String, Seat> fit, Set<String> slow) {
+    List<List<Seat>> assign() {
+      List<List<String>> keepers =
+          IntStream.range(0, placement.shards()).mapToObj(this::keepers).toList();
+      List<List<String>> chosen = Runners.balance(keepers.stream().map(this::quickest).toList());
+      return Streams.zip(chosen.stream(), keepers.stream(), this::seats).toList();
+    }
+
+    /** The fit nodes that have the shard's files, or else one that will have to fetch them. */
+    private List<String> keepers(int shard) {
+      List<String> keepers =
+          placement.copies().get(shard).keepers().stream().filter(fit::containsKey).toList();
+      return keepers.isEmpty() ? List.of(Iterables.get(fit.keySet(), shard % fit.size())) : keepers;
+    }
+
+    private List<String> quickest(List<String> nodes) {
+      List<String> quick = nodes.stream().filter(node -> !slow.contains(node)).toList();
+      return (quick.isEmpty() ? nodes : quick).stream().limit(Placement.HOLDERS).toList();
+    }
+
+    /** A slow node is still better than no second one. */
+    private List<Seat> seats(List<String> chosen, List<String> keepers) {
+      return Stream.concat(chosen.stream(), keepers.stream())
+          .distinct()
+          .limit(Placement.HOLDERS)
+          .map(fit::get)
+          .toList();
     }
   }
 
   private final Supplier<Placement> placement;
-  private final Stragglers stragglers;
-  private final NavigableMap<String, String> executorOf = new TreeMap<>();
-  private final Map<String, Integer> coresOf = new HashMap<>();
-  private final Map<String, String> blamed = new HashMap<>();
-  private long changedAt = System.nanoTime();
+  private final Duration patience;
+  private final LongSupplier nanoTime;
+  private final Heartbeats heartbeats;
+  private final Stragglers stragglers = new Stragglers();
+  private final SortedMap<String, Seat> seats = new TreeMap<>();
+  private final Set<String> failed = new HashSet<>();
+  private final Set<String> unreachable = new HashSet<>();
+  private long changedAt;
   private Situation situation;
-  private List<List<String>> assignment;
+  private List<List<Seat>> assignment;
 
-  Crew(Supplier<Placement> placement, Stragglers stragglers) {
+  /**
+   * A crew of none.
+   *
+   * @param patience how long to wait for an executor beside a shard's files
+   */
+  Crew(Supplier<Placement> placement, Duration patience, LongSupplier nanoTime) {
     this.placement = placement;
-    this.stragglers = stragglers;
+    this.patience = patience;
+    this.nanoTime = nanoTime;
+    this.heartbeats = new Heartbeats(nanoTime);
+    this.changedAt = nanoTime.getAsLong();
   }
 
   /** What Spark takes for the node's host. Its locations cannot hold an underscore. */
@@ -70,131 +103,114 @@ final class Crew {
   synchronized void joined(String host, String executor, int cores) {
     String node = host.replace('~', '_');
     LOG.info("Executor {} joined from {}", executor, node);
-    executorOf.put(node, executor);
-    coresOf.put(node, cores);
-    stragglers.started(node);
-    changedAt = System.nanoTime();
+    seats.put(node, new Seat(node, executor, cores));
+    heartbeats.heard(executor);
+    changedAt = nanoTime.getAsLong();
+  }
+
+  synchronized void heard(String executor) {
+    heartbeats.heard(executor);
   }
 
   synchronized void left(String executor) {
-    executorOf.values().remove(executor);
-    changedAt = System.nanoTime();
+    seats.values().removeIf(seat -> seat.executor.equals(executor));
+    heartbeats.forget(executor);
+    changedAt = nanoTime.getAsLong();
   }
 
-  /** Goes on without an executor that failed a task, or could not deliver what it had made. */
-  synchronized void blame(String executor, String why) {
-    blamed.put(executor, why);
+  /** Gives an executor no more tasks. Its blocks are still read. */
+  synchronized void failed(Seat seat) {
+    failed.add(seat.executor);
   }
 
-  /** What went wrong on which node in this epoch. */
-  synchronized Map<String, String> faults() {
-    Map<String, String> faults = new TreeMap<>(executorOf);
-    faults.values().retainAll(blamed.keySet());
-    faults.replaceAll((node, executor) -> blamed.get(executor));
-    return faults;
+  /** Goes on without an executor and its blocks. */
+  synchronized void unreachable(String executor) {
+    unreachable.add(executor);
   }
 
-  synchronized void forgiveAll() {
-    blamed.clear();
+  synchronized void overtaken(Seat seat) {
+    stragglers.overtaken(seat.node);
   }
 
+  /** Tries those again that have failed. */
+  synchronized void forgive() {
+    failed.clear();
+    unreachable.clear();
+  }
+
+  synchronized void beginEpoch() {
+    forgive();
+    stragglers.beginEpoch();
+  }
+
+  synchronized boolean contains(Seat seat) {
+    return seat.equals(seats.get(seat.node));
+  }
+
+  /** The nodes whose executors have joined, and are heard. */
   synchronized List<String> nodes() {
-    return List.copyOf(executorOf.keySet());
+    return present().map(Seat::node).toList();
   }
 
-  /** Waits until every shard has an executor beside its files, or none seems to be on its way. */
-  void awaitExecutors() throws IOException, InterruptedException {
-    long began = System.nanoTime();
-    while (!isComplete()) {
-      if (System.nanoTime() - began > PATIENCE.toNanos()) {
-        if (nodes().isEmpty()) {
-          throw new IOException("No executor has joined. See logs/executor.log on any node.");
-        }
-        return;
-      }
-      MILLISECONDS.sleep(50);
-    }
+  synchronized List<Seat> seats() {
+    return present().toList();
   }
 
-  private synchronized boolean isComplete() {
-    boolean settled = !executorOf.isEmpty() && System.nanoTime() - changedAt > PATIENCE.toNanos();
-    return settled
-        || placement.get().copies().stream()
-            .allMatch(copies -> copies.keepers().stream().anyMatch(executorOf::containsKey));
+  synchronized List<String> slow() {
+    return stragglers.resting().stream().sorted().toList();
   }
 
-  /** For each shard its runner, and a second node if there is one. Empty without executors. */
-  private List<List<String>> assignment() {
-    Situation now =
-        new Situation(placement.get(), hasSharedFault() ? nodes() : blameless(), stragglers.slow());
-    if (!now.equals(situation)) {
-      situation = now;
-      assignment = now.assign();
-    }
-    return assignment;
+  /** The executors whose blocks can be had. */
+  synchronized Set<String> reachable() {
+    return present().map(Seat::executor).filter(id -> !unreachable.contains(id)).collect(toSet());
   }
 
-  private List<String> blameless() {
-    return executorOf.keySet().stream()
-        .filter(node -> !blamed.containsKey(executorOf.get(node)))
-        .toList();
+  private Stream<Seat> present() {
+    return seats.values().stream().filter(seat -> !heartbeats.isSilent(seat.executor));
   }
 
   /**
    * When most fail, the cause is not in them. Moving their shards would only add to the trouble.
    */
   synchronized boolean hasSharedFault() {
-    return !executorOf.isEmpty() && 2 * blameless().size() <= executorOf.size();
+    return 2 * present().filter(seat -> failed.contains(seat.executor)).count()
+        > present().count();
   }
 
-  synchronized List<String> runners() {
-    return assignment().stream().map(nodes -> nodes.get(0)).toList();
-  }
-
-  /** The ids of the executors that have neither failed in this epoch nor been found slow. */
-  synchronized Set<String> fitExecutors() {
-    Map<String, String> fit = new HashMap<>(executorOf);
-    fit.keySet().removeAll(stragglers.slow());
-    fit.values().removeAll(blamed.keySet());
-    return Set.copyOf(fit.values());
-  }
-
-  /** Deals each runner's shards to its cores. */
-  synchronized Bundles bundleByCore() throws IOException {
-    List<String> runners = runners();
-    if (runners.isEmpty()) {
-      throw new IOException("The last executor has left");
+  /** Waits until every shard has an executor beside its files, or none seems to be on its way. */
+  void awaitExecutors() throws InterruptedException {
+    for (long began = nanoTime.getAsLong(); !isComplete() && !hasWaitedSince(began); ) {
+      MILLISECONDS.sleep(50);
     }
-    List<List<Integer>> shards = new ArrayList<>();
-    List<String> homes = new ArrayList<>();
-    for (String node : executorOf.keySet()) {
-      List<Integer> own =
-          IntStream.range(0, runners.size())
-              .filter(s -> runners.get(s).equals(node))
-              .boxed()
-              .toList();
-      int each = Math.max(1, (own.size() + coresOf.get(node) - 1) / coresOf.get(node));
-      for (List<Integer> bundle : Lists.partition(own, each)) {
-        shards.add(bundle);
-        homes.add(location(node));
-      }
-    }
-    return new Bundles.ByCore(this, shards, homes, runners, fitExecutors());
   }
 
-  private String location(String node) {
-    return "executor_" + hostOf(node) + "_" + executorOf.get(node);
+  private boolean hasWaitedSince(long nanos) {
+    return nanoTime.getAsLong() - nanos > patience.toNanos();
   }
 
-  /** Where a shard's task may run now, in Spark's notation: see {@link PinnedScheduler}. */
-  synchronized List<String> locations(int shard) {
-    List<List<String>> assignment = assignment();
-    if (assignment.isEmpty()) {
-      return List.of();
+  private synchronized boolean isComplete() {
+    Set<String> nodes = Set.copyOf(nodes());
+    if (!nodes.isEmpty() && hasWaitedSince(changedAt)) {
+      return true;
     }
-    List<String> nodes = assignment.get(shard);
-    List<String> locations = new ArrayList<>(nodes.stream().map(Crew::hostOf).toList());
-    locations.set(0, location(nodes.get(0)));
-    return locations;
+    return placement.get().copies().stream()
+        .allMatch(copies -> copies.keepers().stream().anyMatch(nodes::contains));
+  }
+
+  /** For each shard its runner, and a second node if there is one. */
+  synchronized List<List<Seat>> assignment() throws IOException {
+    SortedMap<String, Seat> fit = new TreeMap<>();
+    present()
+        .filter(seat -> !failed.contains(seat.executor) && !unreachable.contains(seat.executor))
+        .forEach(seat -> fit.put(seat.node, seat));
+    if (fit.isEmpty()) {
+      throw new IOException("No executor is in good order. See logs/executor.log on any node.");
+    }
+    Situation now = new Situation(placement.get(), fit, stragglers.resting());
+    if (!now.equals(situation)) {
+      situation = now;
+      assignment = now.assign();
+    }
+    return assignment;
   }
 }

@@ -1,11 +1,9 @@
 package coref.cluster.spark;
 
-import org.apache.spark.ExceptionFailure;
-import org.apache.spark.FetchFailed;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
 
 /** Tells the crew what Spark finds out about its executors. */
 final class CrewListener extends SparkListener {
@@ -17,21 +15,18 @@ final class CrewListener extends SparkListener {
 
   @Override
   public void onExecutorAdded(SparkListenerExecutorAdded event) {
-    crew.joined(
-        event.executorInfo().executorHost(), event.executorId(), event.executorInfo().totalCores());
+    int cores = event.executorInfo().totalCores() / SparkExecutor.SLOTS_A_CORE;
+    crew.joined(event.executorInfo().executorHost(), event.executorId(), cores);
+  }
+
+  /** Each heartbeat brings one. */
+  @Override
+  public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate event) {
+    crew.heard(event.execId());
   }
 
   @Override
   public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     crew.left(event.executorId());
-  }
-
-  @Override
-  public void onTaskEnd(SparkListenerTaskEnd event) {
-    if (event.reason() instanceof ExceptionFailure failure) {
-      crew.blame(event.taskInfo().executorId(), failure.className() + ": " + failure.description());
-    } else if (event.reason() instanceof FetchFailed fetch && fetch.bmAddress() != null) {
-      crew.blame(fetch.bmAddress().executorId(), "its output could not be fetched");
-    }
   }
 }

@@ -1,92 +1,121 @@
 package coref.cluster.spark;
 
-import coref.cluster.spark.StageRdd.Plan;
-import coref.cluster.spark.StageRdd.ShardInput;
 import coref.inference.stage.Stage;
+import coref.model.ByteWriter;
 import coref.store.Manifest;
-import java.io.IOException;
+import coref.store.Segment;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.apache.spark.Dependency;
-import org.apache.spark.ShuffleDependency;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * An epoch's stages so far, as a chain of Spark stages.
+ * An epoch's steps so far, and what each task of them has to read.
  *
- * <p>A stage depends on the mail of the one before, and on the writes of all before. Spark is told
- * so, and when a node is lost it runs that node's tasks again from the start of the epoch. Nobody
- * else's work is repeated.
+ * <p>A shard needs the mail of the step before, and its own writes in all before. So when an
+ * executor is lost, its shards alone run again from the first step, each on any node. Spark's own
+ * lineage could only repeat whole tasks, and no other node has the files of all of a task's shards.
  */
 final class Lineage {
+  private final Routes routes;
+  private final List<byte[]> segments;
+  private final int[] firstShardOf;
+  private final List<Step> steps = new ArrayList<>();
 
-  /** A finished stage, and which shards it changed. */
-  private record Finished(StageOutput output, Dependency<?> shuffle, BitSet wrote, boolean sent) {}
+  Lineage(Manifest base, Routes routes) {
+    this.routes = routes;
+    this.segments = base.segments().stream().map(Lineage::pack).toList();
+    this.firstShardOf = new int[routes.bundles()];
+    for (int shard = routes.shards() - 1; shard >= 0; shard--) {
+      firstShardOf[routes.bundleOf()[shard]] = shard;
+    }
+  }
 
-  private final StageRunner runner;
-  private final Manifest base;
-  private final Bundles bundles;
-  private final int[] taskOf;
-  private final List<ShuffleDependency<?, ?, ?>> shuffles = new ArrayList<>();
-  private final List<Finished> finished = new ArrayList<>();
+  private static byte[] pack(List<Segment> stack) {
+    ByteWriter out = new ByteWriter();
+    Segment.write(stack, out);
+    return out.toBytes();
+  }
 
-  Lineage(StageRunner runner, Manifest base, Bundles bundles) {
-    this.runner = runner;
-    this.base = base;
-    this.bundles = bundles;
-    this.taskOf = new int[base.sharding().shards()];
-    List<List<Integer>> tasks = bundles.shards();
-    for (int task = 0; task < tasks.size(); task++) {
-      for (int shard : tasks.get(task)) {
-        taskOf[shard] = task;
+  /** Adds a stage, after a relay if it has mail to come in two hops. */
+  Step extend(Stage stage) {
+    if (routes.hasRelays() && !steps.isEmpty() && hasSent(steps.get(steps.size() - 1))) {
+      steps.add(new Step(new Work.Relay(routes), routes.bundles()));
+    }
+    steps.add(new Step(new Work.RunStage(stage, routes), routes.shards()));
+    return steps.get(steps.size() - 1);
+  }
+
+  private boolean hasSent(Step stage) {
+    return IntStream.range(0, routes.shards())
+        .anyMatch(shard -> stage.output(shard).outcome().bytesSent() > 0);
+  }
+
+  /** The earliest step that has to run, if these executors are all that can hand over blocks. */
+  Step firstIncomplete(Set<String> executors) {
+    return steps.stream()
+        .filter(step -> !step.missing(executors).isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The shard whose nodes run a part. A relay goes with the first shard of its bundle. */
+  int shardOf(Step step, int part) {
+    return step.work() instanceof Work.Relay ? firstShardOf[part] : part;
+  }
+
+  /** Parts that come together in this order share their blocks. */
+  Comparator<Integer> byBundle(Step step) {
+    return Comparator.comparingInt(part -> routes.bundleOf()[shardOf(step, part)]);
+  }
+
+  Order order(Step step, List<Integer> parts, Duration patience) {
+    int index = steps.indexOf(step);
+    Set<Block> mail = new LinkedHashSet<>();
+    List<Order.Rows> rows = new ArrayList<>();
+    if (step.work() instanceof Work.Relay relay) {
+      parts.forEach(part -> collect(index - 1, relay.senders(part), routes.row(part), mail));
+    } else {
+      parts.stream()
+          .mapToInt(shard -> routes.bundleOf()[shard])
+          .distinct()
+          .forEach(bundle -> collect(index - 1, senders(index, bundle), routes.column(bundle), mail));
+      parts.forEach(shard -> rows.add(new Order.Rows(segments.get(shard), writes(index, shard))));
+    }
+    return new Order(List.copyOf(parts), Block.pack(mail), rows, patience);
+  }
+
+  /** The parts of the step before a stage that may have mail for a bundle. */
+  private IntStream senders(int stage, int bundle) {
+    if (stage == 0) {
+      return IntStream.empty();
+    }
+    if (steps.get(stage - 1).work() instanceof Work.Relay) {
+      return routes.members(routes.row(bundle));
+    }
+    return routes.hasRelays() ? IntStream.empty() : IntStream.range(0, routes.shards());
+  }
+
+  private void collect(int step, IntStream senders, int partition, Set<Block> blocks) {
+    senders
+        .mapToObj(sender -> steps.get(step).output(sender).task().block(partition))
+        .filter(Objects::nonNull)
+        .forEach(blocks::add);
+  }
+
+  private byte[] writes(int before, int shard) {
+    List<Block> blocks = new ArrayList<>();
+    for (Step step : steps.subList(0, before)) {
+      if (step.work() instanceof Work.RunStage stage
+          && step.output(shard).outcome().bytesWritten() > 0) {
+        Step.Output output = step.output(shard);
+        blocks.add(output.task().block(stage.writesPartition(output.place())));
       }
     }
-  }
-
-  int length() {
-    return finished.size();
-  }
-
-  /** Runs one more stage, and returns each shard's outcome, in order. */
-  List<Outcome> extend(Stage stage) throws IOException, InterruptedException {
-    List<StageOutput> earlier = finished.stream().map(Finished::output).toList();
-    boolean hasMail = !finished.isEmpty() && finished.get(length() - 1).sent();
-    List<List<ShardInput>> tasks =
-        bundles.shards().stream()
-            .map(shards -> shards.stream().map(this::inputOf).toList())
-            .toList();
-    Plan plan = new Plan(stage, runner.nextNumber(), taskOf, tasks.size(), earlier, hasMail);
-    var shuffle = runner.prepare(plan, tasks, bundles, dependencies(hasMail));
-    shuffles.add(shuffle);
-
-    List<Outcome> outcomes = runner.fill(stage.name(), shuffle, bundles);
-    BitSet wrote = new BitSet();
-    outcomes.forEach(outcome -> wrote.set(outcome.shard(), outcome.wrote()));
-    boolean sent = outcomes.stream().anyMatch(outcome -> outcome.bytesSent() > 0);
-    StageOutput output = new StageOutput(plan.number(), shuffle.shuffleHandle(), tasks.size());
-    finished.add(new Finished(output, shuffle, wrote, sent));
-    return outcomes;
-  }
-
-  private ShardInput inputOf(int shard) {
-    BitSet wroteIn = new BitSet();
-    for (int stage = 0; stage < length(); stage++) {
-      wroteIn.set(stage, finished.get(stage).wrote().get(shard));
-    }
-    return new ShardInput(shard, base.segments().get(shard), wroteIn);
-  }
-
-  private List<Dependency<?>> dependencies(boolean hasMail) {
-    List<Dependency<?>> dependencies = new ArrayList<>();
-    for (int stage = 0; stage < length(); stage++) {
-      if (!finished.get(stage).wrote().isEmpty() || (hasMail && stage == length() - 1)) {
-        dependencies.add(finished.get(stage).shuffle());
-      }
-    }
-    return dependencies;
-  }
-
-  void discard() {
-    shuffles.forEach(runner::discard);
+    return Block.pack(blocks);
   }
 }

@@ -11,11 +11,8 @@ import scala.Option;
 import scala.Tuple3;
 
 /**
- * Spark's scheduler with one change: a task runs only where it prefers to. Left alone, Spark gives
- * a waiting or speculative task to any idle executor, which would first have to fetch the shard.
- *
- * <p>A task names its runner as an executor and its second node as a host. So the second node gets
- * it only when it has been idle for {@code spark.locality.wait}, or as a retry, or speculatively.
+ * Spark's scheduler with one change: a task runs only on the executor that it names. Left alone,
+ * Spark gives a waiting task to any idle executor, which would first have to fetch its shards.
  */
 final class PinnedScheduler extends TaskSchedulerImpl {
   PinnedScheduler(SparkContext spark) {
@@ -28,9 +25,7 @@ final class PinnedScheduler extends TaskSchedulerImpl {
       @Override
       public Option<Tuple3<Object, Enumeration.Value, Object>> dequeueTaskHelper(
           String executor, String host, Enumeration.Value farthest, boolean speculative) {
-        Enumeration.Value sameHost = TaskLocality.NODE_LOCAL();
-        Enumeration.Value allowed = farthest.id() < sameHost.id() ? farthest : sameHost;
-        return super.dequeueTaskHelper(executor, host, allowed, speculative);
+        return super.dequeueTaskHelper(executor, host, TaskLocality.PROCESS_LOCAL(), speculative);
       }
 
       @Override
@@ -44,10 +39,5 @@ final class PinnedScheduler extends TaskSchedulerImpl {
   @Override
   public String logName() {
     return TaskSchedulerImpl.class.getName();
-  }
-
-  /** Whether no executor is running a task. */
-  boolean isIdle() {
-    return taskIdToTaskSetManager().isEmpty();
   }
 }

@@ -2,59 +2,102 @@ package coref.cluster.spark;
 
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
-import coref.inference.rows.Resolution;
+import coref.cluster.spark.Crew.Seat;
 import coref.store.Manifest;
 import coref.store.epoch.EpochWorkers;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
 /** Spark's driver and the executors that have joined it. A JVM has at most one. */
 public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
-  /** Mentions a shard. Such an epoch takes about ten seconds, which is what a failure may waste. */
-  private static final int SMALL_EPOCH = 2_000;
-
   private final SparkContext spark;
-  private final Stragglers stragglers = new Stragglers(System::nanoTime);
   private final Crew crew;
-  private final StageRunner runner;
+  private final Jobs jobs;
+
+  /** Rises with each attempt at an epoch. No two drivers are likely to use the same. */
+  private int shuffle = new SecureRandom().nextInt(Integer.MAX_VALUE / 2);
+
+  private Jobs.Job sweep = () -> {};
+  private volatile Supplier<Placement> placement = () -> Placement.NONE;
+  private volatile SparkWorkers workers;
 
   /** Listens for executors from here on. */
-  public SparkDriver(NodeConfig node, Supplier<Placement> placement) throws IOException {
+  public SparkDriver(NodeConfig node) throws IOException {
     SparkSettings.applyToDriver(node);
-    crew = new Crew(placement, stragglers);
     spark = new SparkContext(new SparkConf());
     Doorkeeper.guard(spark.env().rpcEnv());
     Doorkeeper.guard(spark.env().blockManager().blockTransferService());
+    InlineBroadcasts.install(spark.env().broadcastManager());
     // It keeps the history for a web page that is turned off.
     spark.removeSparkListener(spark.statusStore().listener().get());
+    Duration patience = Duration.ofMillis(spark.conf().getTimeAsMs("spark.coref.executorWait"));
+    crew = new Crew(() -> placement.get(), patience, System::nanoTime);
     spark.addSparkListener(new CrewListener(crew));
-    runner = new StageRunner(spark, crew, stragglers);
+    jobs = new Jobs(spark);
+  }
+
+  /** Says where the shards' files are. Call it before the first epoch. */
+  public void follow(Supplier<Placement> placement) {
+    this.placement = placement;
   }
 
   @Override
-  public EpochWorkers begin(Manifest base, long mentions) {
-    crew.forgiveAll();
-    Resolution left = base.resolution();
-    long work = (mentions + left.restless()) / base.sharding().shards();
-    return new SparkWorkers(runner, crew, base, left.refit() == null && work <= SMALL_EPOCH);
+  public EpochWorkers begin(Manifest base, long mentions) throws IOException {
+    crew.beginEpoch();
+    try {
+      crew.awaitExecutors();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Stopped while waiting for executors");
+    }
+    int twoHopsAbove = Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove"));
+    Lineage lineage = new Lineage(base, Routes.of(bundles(), twoHopsAbove));
+    workers = new SparkWorkers(jobs, crew, base.sharding(), lineage, ++shuffle, this::sweep);
+    return workers;
   }
 
-  /** The nodes whose executors have joined. */
+  /** The shards of each core. */
+  private List<List<Integer>> bundles() throws IOException {
+    List<List<Seat>> seats = crew.assignment();
+    Map<Seat, List<Integer>> shardsOf = new LinkedHashMap<>();
+    for (int shard = 0; shard < seats.size(); shard++) {
+      shardsOf.computeIfAbsent(seats.get(shard).get(0), seat -> new ArrayList<>()).add(shard);
+    }
+    List<List<Integer>> bundles = new ArrayList<>();
+    shardsOf.forEach((seat, shards) -> bundles.addAll(seat.deal(shards)));
+    return bundles;
+  }
+
+  /** Has the executors delete the epoch's files, without waiting for any. */
+  private void sweep() {
+    sweep.cancel();
+    List<Jobs.Task> tasks =
+        crew.seats().stream().map(seat -> new Jobs.Task(seat, Order.EMPTY)).toList();
+    sweep = jobs.submit(++shuffle, new Work.Sweep(), tasks, (place, reply) -> {});
+  }
+
+  /** The nodes whose executors have joined, and are heard. */
   public List<String> executors() {
     return crew.nodes();
   }
 
-  /** The nodes that get no tasks for now, because they were slow. */
+  /** The nodes that get no more tasks in the latest epoch, because they were slow. */
   public List<String> slow() {
-    return stragglers.slow().stream().sorted().toList();
+    return crew.slow();
   }
 
   /** The name of the stage under way, or null. */
   public String stage() {
-    return runner.running();
+    return workers == null ? null : workers.running();
   }
 
   /** Whether tasks have failed on most executors in the latest attempt at an epoch. */

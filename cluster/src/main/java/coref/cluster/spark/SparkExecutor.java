@@ -1,29 +1,86 @@
 package coref.cluster.spark;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.store.epoch.Site;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.executor.CoarseGrainedExecutorBackend;
+import org.apache.spark.executor.Executor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import scala.Option;
 
-/** Makes this JVM an executor of one driver. Spark ends the JVM when it loses that driver. */
+/**
+ * Makes this JVM an executor of one driver after another. What it has compiled stays, which on one
+ * busy core is worth more than a minute.
+ */
 public final class SparkExecutor {
+  /**
+   * The distributor gives a core one task at a time. But that must not queue behind one that waits
+   * for a lost node's block, or one that was cancelled and has yet to notice.
+   */
+  static final int SLOTS_A_CORE = 3;
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Beyond this, a new process is quicker. */
+  private static final Duration LEAVING_LIMIT = Duration.ofSeconds(15);
+
   private final NodeConfig node;
+  private final Site site;
+  private final StallGuard stallGuard = new StallGuard();
 
   /** Does all that can be done before there is a driver. */
   public SparkExecutor(NodeConfig node, Site site) throws IOException {
     this.node = node;
+    this.site = site;
     SparkSettings.applyToExecutor(node);
-    Worker.install(node.id(), site, Path.of(node.dir()));
   }
 
-  /** Runs tasks until the driver lets go of it. */
-  public void serve(Address driver) {
+  /**
+   * Runs tasks until the driver is gone, or no longer leads. Then none of its tasks or files is
+   * left, since the next driver's could be mistaken for them.
+   *
+   * @throws IOException if that could not be done, so that the process has to end
+   */
+  public void serve(Address driver, BooleanSupplier leads)
+      throws IOException, InterruptedException {
+    Worker.install(node.id(), site, stallGuard);
+    CompletableFuture<CoarseGrainedExecutorBackend> joined = new CompletableFuture<>();
+    Thread spark = new Thread(() -> run(driver, joined), "spark");
+    spark.start();
+    while (spark.isAlive() && leads.getAsBoolean()) {
+      spark.join(POLL.toMillis());
+    }
+    long began = System.nanoTime();
+    while (!hasLeft(joined.getNow(null), spark)) {
+      if (System.nanoTime() - began > LEAVING_LIMIT.toNanos()) {
+        throw new IOException("The executor of the driver at %s does not stop".formatted(driver));
+      }
+      MILLISECONDS.sleep(POLL.toMillis());
+    }
+  }
+
+  /** Takes the next step away from a driver. */
+  private static boolean hasLeft(CoarseGrainedExecutorBackend backend, Thread spark) {
+    Executor executor = backend == null ? null : backend.executor();
+    if (executor == null) {
+      return !spark.isAlive();
+    }
+    executor.killAllTasks(true, "the driver is gone");
+    if (!backend.stopping().get()) {
+      backend.exitExecutor(0, "the driver no longer leads", null, false);
+    }
+    return !spark.isAlive() && executor.threadPool().isTerminated();
+  }
+
+  private void run(Address driver, CompletableFuture<CoarseGrainedExecutorBackend> joined) {
     String url =
         "spark://%s@%s"
             .formatted(
@@ -43,19 +100,22 @@ public final class SparkExecutor {
             Option.empty(),
             Option.empty(),
             0);
-    // The scheduler is told the node's id as the host: it never speculates within one host.
+    // The scheduler is told the node's id as the host, and hands it on to the crew.
     CoarseGrainedExecutorBackend.run(
         arguments,
-        (rpc, given, env, profile) ->
-            new CoarseGrainedExecutorBackend(
-                rpc,
-                url,
-                id,
-                host,
-                Crew.hostOf(node.id()),
-                node.cores(),
-                env,
-                Option.empty(),
-                profile));
+        (rpc, given, env, profile) -> {
+          joined.complete(
+              new CoarseGrainedExecutorBackend(
+                  rpc,
+                  url,
+                  id,
+                  host,
+                  Crew.hostOf(node.id()),
+                  SLOTS_A_CORE * node.cores(),
+                  env,
+                  Option.empty(),
+                  profile));
+          return joined.join();
+        });
   }
 }

@@ -1,33 +1,31 @@
 package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
-import coref.cluster.spark.StageRdd.Plan;
-import coref.cluster.spark.StageRdd.ShardInput;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import coref.cluster.spark.Crew.Seat;
+import coref.cluster.spark.Tasks.Ended;
+import coref.cluster.spark.Tasks.Running;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import org.apache.spark.Dependency;
-import org.apache.spark.HashPartitioner;
-import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SimpleFutureAction;
-import org.apache.spark.SparkContext;
-import org.apache.spark.shuffle.ShuffleWriteProcessor;
+import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import scala.Option;
-import scala.jdk.javaapi.FutureConverters;
-import scala.reflect.ClassTag;
 
 /**
- * Runs one stage at a time as a Spark job that only fills a shuffle.
+ * Runs one stage to its end, whatever happens to the executors meanwhile.
  *
- * <p>Spark retries tasks and computes lost output again. When it gives up, or is left with tasks
- * whose nodes are both gone, the job is submitted anew: what is finished stays, and the rest goes
- * to the nodes that the crew names by then.
+ * <p>It has one rule: find the earliest step with parts whose output cannot be had, and give those
+ * to their runners. As a rule that is the new stage, once. After a loss it is the lost shards'
+ * share of every step so far. A task that is late is also given to its shards' second nodes.
  */
 final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
@@ -36,99 +34,156 @@ final class StageRunner {
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** Well over {@code spark.locality.wait}: a job in which no task ran for this long is stuck. */
-  private static final Duration IDLE_LIMIT = Duration.ofSeconds(3);
+  /** By then a dead executor is silent. One that is not gets the longer time once. */
+  private static final Duration SHORT_PATIENCE = Duration.ofSeconds(5);
 
-  private final SparkContext spark;
+  private static final Duration LONG_PATIENCE = Duration.ofSeconds(12);
+
+  /** Once on each holder. */
+  private static final int FAILURES_A_SHARD = 2;
+
   private final Crew crew;
-  private final Stragglers stragglers;
-  private int stages;
-  private volatile String running;
+  private final Lineage lineage;
+  private final Step stage;
+  private final Tasks tasks;
+  private final Multiset<Integer> failures = HashMultiset.create();
+  private Duration patience = SHORT_PATIENCE;
+  private boolean repeating;
 
-  StageRunner(SparkContext spark, Crew crew, Stragglers stragglers) {
-    this.spark = spark;
+  StageRunner(Crew crew, Lineage lineage, Step stage, Tasks tasks) {
     this.crew = crew;
-    this.stragglers = stragglers;
+    this.lineage = lineage;
+    this.stage = stage;
+    this.tasks = tasks;
   }
 
-  int nextNumber() {
-    return stages++;
-  }
-
-  /** The shuffle that the stage will fill. It has to be {@link #discard}ed. */
-  ShuffleDependency<Integer, Object, Object> prepare(
-      Plan plan, List<List<ShardInput>> tasks, Bundles bundles, List<Dependency<?>> dependencies) {
-    spark.setInterruptOnCancel(true);
-    spark.setCallSite(plan.stage().name());
-    return new ShuffleDependency<>(
-        new StageRdd(spark, dependencies, plan, tasks, bundles),
-        new HashPartitioner(StageOutput.writesPartition(tasks.size()) + 1),
-        spark.env().serializer(),
-        Option.empty(),
-        Option.empty(),
-        false,
-        new ShuffleWriteProcessor(),
-        ClassTag.apply(Integer.class),
-        ClassTag.Object(),
-        ClassTag.Object());
-  }
-
-  /** Returns each shard's outcome, in order. */
-  List<Outcome> fill(
-      String stage, ShuffleDependency<Integer, Object, Object> shuffle, Bundles bundles)
-      throws IOException, InterruptedException {
-    running = stage;
+  void run() throws IOException, InterruptedException {
     try {
-      for (int attempt = 1; ; attempt++) {
-        crew.awaitExecutors();
-        List<String> runners = bundles.runners();
+      for (int attempt = 1; !stage.hasRun(); attempt++) {
         try {
-          await(spark.submitMapStage(shuffle), bundles);
-          List<Outcome> outcomes = ((StageRdd) (Object) shuffle.rdd()).outcomes();
-          stragglers.observe(runners, outcomes);
-          return outcomes;
-        } catch (ExecutionException | TimeoutException e) {
-          String why = e.getMessage().lines().findFirst().orElse("");
-          if (attempt == ATTEMPTS || !bundles.areViable()) {
-            throw new IOException("Stage %s failed: %s".formatted(stage, why), e);
+          while (!stage.hasRun()) {
+            advance();
           }
-          LOG.warn("Stage {} failed, and is submitted again: {}", stage, why);
+        } catch (IOException e) {
+          String failure = "Stage %s failed. %s".formatted(stage.work().name(), e.getMessage());
+          if (attempt == ATTEMPTS) {
+            throw new IOException(failure, e);
+          }
+          LOG.warn("{}; trying again", failure);
           MILLISECONDS.sleep(PAUSE.toMillis() * attempt);
+          crew.forgive();
+          failures.clear();
         }
       }
     } finally {
-      running = null;
+      tasks.cancelAll();
     }
   }
 
-  private void await(SimpleFutureAction<?> job, Bundles bundles)
-      throws ExecutionException, TimeoutException, InterruptedException {
-    PinnedScheduler scheduler = (PinnedScheduler) spark.taskScheduler();
-    CompletableFuture<?> done = FutureConverters.asJava(job).toCompletableFuture();
-    try {
-      for (Duration idle = Duration.ZERO; idle.compareTo(IDLE_LIMIT) < 0 && bundles.areViable(); ) {
-        try {
-          done.get(POLL.toMillis(), MILLISECONDS);
-          return;
-        } catch (TimeoutException e) {
-          idle = scheduler.isIdle() ? idle.plus(POLL) : Duration.ZERO;
-        }
+  private void advance() throws IOException, InterruptedException {
+    crew.awaitExecutors();
+    Set<String> reachable = crew.reachable();
+    Step step = lineage.firstIncomplete(reachable);
+    List<Running> live =
+        tasks.of(step).stream().filter(task -> reachable.contains(task.seat().executor())).toList();
+    Set<Integer> covered =
+        live.stream().flatMap(task -> task.order().parts().stream()).collect(toSet());
+    List<Integer> idle =
+        step.missing(reachable).stream().filter(part -> !covered.contains(part)).toList();
+    List<List<Seat>> seats = crew.assignment();
+    if (!idle.isEmpty()) {
+      if (step.hasRun() && !repeating) {
+        repeating = true;
+        LOG.warn("Output is lost: running {} again from {} on", idle, step.work().name());
       }
-      throw new TimeoutException(
-          "Some of its tasks have no executor in good order. Faults: " + crew.faults());
-    } finally {
-      if (!done.isDone()) {
-        job.cancel();
-      }
+      launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0));
+    } else {
+      backUp(step, live, seats, reachable);
+    }
+    tasks.failUnless(crew::contains, "its executor has left");
+    settle(tasks.await(step, POLL));
+  }
+
+  /** Gives the parts of late tasks to their other nodes, once, if those have nothing to do. */
+  private void backUp(Step step, List<Running> live, List<List<Seat>> seats, Set<String> reachable) {
+    Set<Seat> busy = live.stream().map(Running::seat).collect(toSet());
+    Multiset<Integer> copies = HashMultiset.create();
+    live.forEach(task -> copies.addAll(task.order().parts()));
+    Function<Integer, Seat> spare =
+        part ->
+            seats.get(lineage.shardOf(step, part)).stream()
+                .filter(seat -> !busy.contains(seat))
+                .findFirst()
+                .orElse(null);
+    List<Integer> parts =
+        live.stream()
+            .filter(tasks::isLate)
+            .flatMap(task -> task.order().parts().stream())
+            .filter(part -> copies.count(part) == 1 && step.isMissing(part, reachable))
+            .filter(part -> spare.apply(part) != null && !failures.contains(lineage.shardOf(step, part)))
+            .toList();
+    if (!parts.isEmpty()) {
+      launch(step, parts, spare);
     }
   }
 
-  /** Has the executors delete a shuffle's files, without waiting for any. */
-  void discard(ShuffleDependency<?, ?, ?> shuffle) {
-    spark.cleaner().get().doCleanupShuffle(shuffle.shuffleId(), false);
+  private void launch(Step step, List<Integer> parts, Function<Integer, Seat> seatOf) {
+    List<Jobs.Task> job = new ArrayList<>();
+    parts.stream()
+        .sorted(lineage.byBundle(step))
+        .collect(groupingBy(seatOf, LinkedHashMap::new, toList()))
+        .forEach(
+            (seat, own) ->
+                seat.deal(own)
+                    .forEach(
+                        share -> job.add(new Jobs.Task(seat, lineage.order(step, share, patience)))));
+    tasks.launch(step, job);
   }
 
-  String running() {
-    return running;
+  private void settle(List<Ended> ended) throws IOException {
+    Set<String> reachable = crew.reachable();
+    String trouble = null;
+    for (Ended end : ended) {
+      Running task = end.task();
+      if (end.reply() instanceof Reply.Done done) {
+        task.step().accept(task.order().parts(), done, reachable);
+      } else if (end.reply() instanceof Reply.Undelivered undelivered) {
+        complain(task, undelivered);
+      } else if (end.reply() instanceof Reply.Failed failed && blame(task, failed)) {
+        trouble = task.seat().node() + ": " + failed.why();
+      }
+    }
+    for (Step step : ended.stream().map(end -> end.task().step()).collect(toSet())) {
+      if (step.missing(reachable).isEmpty()) {
+        tasks.overtaken(step).forEach(crew::overtaken);
+        tasks.cancel(step);
+      }
+    }
+    if (trouble != null) {
+      throw new IOException(trouble);
+    }
+  }
+
+  /** Of two executors that cannot reach each other, the first to complain twice stays. */
+  private void complain(Running task, Reply.Undelivered reply) {
+    Set<String> reachable = crew.reachable();
+    if (reachable.contains(task.seat().executor()) && reachable.contains(reply.executor())) {
+      LOG.warn("{} got no block from executor {}: {}", task.seat().node(), reply.executor(), reply.why());
+      if (task.order().patience().equals(LONG_PATIENCE)) {
+        crew.unreachable(reply.executor());
+      }
+      patience = LONG_PATIENCE;
+    }
+  }
+
+  /** Returns whether other nodes are unlikely to do better. */
+  private boolean blame(Running task, Reply.Failed reply) {
+    LOG.warn("{} failed on {}: {}", task.step().work().name(), task.seat().node(), reply.why());
+    crew.failed(task.seat());
+    boolean hopeless = crew.hasSharedFault();
+    for (int part : task.order().parts()) {
+      hopeless |= failures.add(lineage.shardOf(task.step(), part), 1) + 1 >= FAILURES_A_SHARD;
+    }
+    return hopeless;
   }
 }

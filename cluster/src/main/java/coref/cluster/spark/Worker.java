@@ -1,54 +1,81 @@
 package coref.cluster.spark;
 
+import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
 import coref.cluster.node.Niceness;
-import coref.store.DiskReserve;
+import coref.cluster.spark.ShuffleFiles.UndeliveredException;
 import coref.store.epoch.Site;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** What a task finds in the executor that it runs in. */
-record Worker(
-    String node,
-    Site site,
-    WritesCache writes,
-    StallGuard stallGuard,
-    Path folder,
-    AtomicBoolean warm) {
+/** What a task finds in the executor that it runs in. Each driver gets a new one. */
+final class Worker {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
   /** Spark gives a task no other way to reach its process. */
   private static volatile Worker instance;
 
-  static void install(String node, Site site, Path folder) {
-    WritesCache writes = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
-    instance = new Worker(node, site, writes, new StallGuard(), folder, new AtomicBoolean());
+  private final String node;
+  private final Site site;
+  private final StallGuard stallGuard;
+  private final WritesCache cache = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
+  private final Supplier<ShuffleFiles> files =
+      Suppliers.memoize(() -> new ShuffleFiles(SparkEnv.get()));
+  private boolean warm;
+
+  private Worker(String node, Site site, StallGuard stallGuard) {
+    this.node = node;
+    this.site = site;
+    this.stallGuard = stallGuard;
+  }
+
+  static void install(String node, Site site, StallGuard stallGuard) {
+    instance = new Worker(node, site, stallGuard);
   }
 
   static Worker ofThisProcess() {
     return instance;
   }
 
-  /**
-   * Begins a task by dropping earlier epochs' writes. After a large one the heap shrinks, which
-   * takes a collection.
-   */
-  void leaveEpochsBefore(int stage) {
-    long freed = writes.dropBefore(stage);
-    boolean hasServedAnEpoch = freed > 0;
-    if (hasServedAnEpoch && warm.compareAndSet(false, true)) {
+  String node() {
+    return node;
+  }
+
+  Site site() {
+    return site;
+  }
+
+  Reply run(int shuffle, Work work, Order order, TaskContext task) {
+    stallGuard.watch(task);
+    try {
+      if (files.get().advanceTo(shuffle)) {
+        forgetEpoch();
+      }
+      Exchange exchange = new Exchange(files.get(), cache, shuffle, task.taskAttemptId());
+      return exchange.commit(work.run(order, this, exchange));
+    } catch (UndeliveredException e) {
+      return new Reply.Undelivered(e.executor, e.getMessage());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      if (!task.isInterrupted()) {
+        LOG.warn("{} failed on {}", work.name(), order.parts(), e);
+      }
+      return new Reply.Failed(Throwables.getRootCause(e).toString());
+    }
+  }
+
+  /** After a large epoch the heap shrinks, which takes a collection. */
+  private synchronized void forgetEpoch() {
+    long freed = cache.clear();
+    if (freed > 0 && !warm) {
+      warm = true;
       Niceness.EXECUTOR.assume();
     }
     if (freed > Runtime.getRuntime().maxMemory() / 16) {
       System.gc();
-    }
-  }
-
-  /** Fails the task if its output would not fit on the disk. */
-  void requireRoom(long bytes) {
-    try {
-      DiskReserve.require(folder, bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

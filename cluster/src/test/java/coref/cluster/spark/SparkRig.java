@@ -1,10 +1,12 @@
 package coref.cluster.spark;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.Address;
+import coref.cluster.node.FreePorts;
 import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Placement.Copies;
@@ -13,45 +15,36 @@ import coref.store.epoch.Site;
 import coref.store.local.LocalStorage;
 import coref.store.segment.SegmentFolder;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.Random;
 import java.util.TreeMap;
 
 /** A driver in this JVM and an executor process for each node, without ZooKeeper or BookKeeper. */
 final class SparkRig implements AutoCloseable {
-  final SparkDriver driver;
   final Placement placement;
+  SparkDriver driver;
 
   private final Properties propertiesBefore = (Properties) System.getProperties().clone();
+  private final Path dir;
+  private final List<Address> addresses;
   private final List<NodeConfig> nodes = new ArrayList<>();
   private final Map<String, Process> executors = new TreeMap<>();
+  private int term;
 
   /** Nodes are called node_0 and so on. Shard s runs on node s mod n. */
-  SparkRig(Path dir, int nodeCount, int shards, Map<String, String> settings) throws IOException {
-    Path secret = dir.resolve("secret");
-    Secret.readOrCreate(secret);
-    List<Address> addresses = freeAddresses(nodeCount);
+  SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> settings) throws IOException {
+    this.dir = dir;
+    Secret.readOrCreate(dir.resolve("secret"));
+    addresses = FreePorts.blocks(nodeCount, Optional.empty(), List.of());
     for (int i = 0; i < nodeCount; i++) {
       Path folder = dir.resolve(name(i));
       Files.createDirectories(folder.resolve("tmp"));
-      nodes.add(
-          new NodeConfig(
-              name(i),
-              folder.toString(),
-              addresses.get(i),
-              addresses,
-              secret.toString(),
-              shards,
-              1,
-              4096,
-              60,
-              settings));
+      nodes.add(config(i, cores, shards, settings));
       new ObjectMapper().writeValue(folder.resolve("node.json").toFile(), nodes.get(i));
     }
     List<Copies> copies = new ArrayList<>();
@@ -61,40 +54,47 @@ final class SparkRig implements AutoCloseable {
       copies.add(new Copies(holders, holders));
     }
     placement = new Placement(copies);
-    driver = new SparkDriver(nodes.get(0), () -> placement);
+    startDriver(Map.of());
+  }
+
+  /** Executors that are running will join it. */
+  void replaceDriver(Map<String, String> settings) throws IOException {
+    driver.close();
+    startDriver(settings);
+  }
+
+  private void startDriver(Map<String, String> more) throws IOException {
+    NodeConfig node = nodes.get(0);
+    Map<String, String> settings = new TreeMap<>(node.settings());
+    settings.putAll(more);
+    driver = new SparkDriver(config(0, node.cores(), node.shards(), settings));
+    driver.follow(() -> placement);
+    Files.writeString(dir.resolve("next-term"), String.valueOf(++term));
+    Files.move(dir.resolve("next-term"), dir.resolve("term"), ATOMIC_MOVE);
+  }
+
+  private NodeConfig config(int node, int cores, int shards, Map<String, String> settings) {
+    return new NodeConfig(
+        name(node),
+        dir.resolve(name(node)).toString(),
+        addresses.get(node),
+        addresses,
+        dir.resolve("secret").toString(),
+        shards,
+        cores,
+        4096,
+        60,
+        settings);
   }
 
   private static String name(int node) {
     return "node_" + node;
   }
 
-  private static List<Address> freeAddresses(int count) {
-    List<Address> addresses = new ArrayList<>();
-    for (int port = 25_000 + new Random().nextInt(5_000);
-        addresses.size() < count;
-        port += Port.BLOCK) {
-      Address address = new Address("127.0.0.1", port);
-      if (List.of(Port.SPARK_DRIVER, Port.DRIVER_BLOCKS, Port.EXECUTOR_BLOCKS).stream()
-          .allMatch(p -> isFree(address.port(p)))) {
-        addresses.add(address);
-      }
-    }
-    return addresses;
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port)) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
   /** Starts those that are not running, and waits until all have joined. */
   void startExecutors(String... jvmOptions) throws IOException, InterruptedException {
     for (NodeConfig node : nodes) {
-      if (!driver.executors().contains(node.id())) {
-        kill(node.id());
+      if (!executors.containsKey(node.id())) {
         List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Xmx600m"));
         command.addAll(Jvm.options(node, "executor"));
         command.addAll(List.of(jvmOptions));
@@ -116,19 +116,13 @@ final class SparkRig implements AutoCloseable {
     }
   }
 
-  List<Process> executors() {
-    return List.copyOf(executors.values());
+  Map<String, Process> executors() {
+    return Map.copyOf(executors);
   }
 
-  /** Also waits until the driver has noticed. */
-  void kill(String node) throws InterruptedException {
-    Process executor = executors.remove(node);
-    if (executor != null) {
-      executor.destroyForcibly().waitFor();
-    }
-    while (driver.executors().contains(node)) {
-      Thread.sleep(50);
-    }
+  void signal(String node, String signal) throws IOException, InterruptedException {
+    String command = "kill -%s %d".formatted(signal, executors.get(node).pid());
+    new ProcessBuilder("sh", "-c", command).start().waitFor();
   }
 
   @Override
@@ -143,11 +137,19 @@ final class SparkRig implements AutoCloseable {
     return new Site(storage, new SegmentFolder(dir.resolve("segments"), storage.blobs()));
   }
 
-  /** An executor. */
-  public static void main(String[] args) throws IOException {
+  /** An executor. The file "term" stands in for ZooKeeper. */
+  public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    new SparkExecutor(node, localSite(Path.of(node.dir()), node.shards()))
-        .serve(Address.parse(args[1]));
+    Path folder = Path.of(node.dir());
+    SparkExecutor executor = new SparkExecutor(node, localSite(folder, node.shards()));
+    ProcessHandle test = ProcessHandle.current().parent().orElseThrow();
+    for (String served = ""; test.isAlive(); Thread.sleep(50)) {
+      String term = Files.readString(folder.resolveSibling("term"));
+      if (!term.equals(served)) {
+        served = term;
+        executor.serve(Address.parse(args[1]), () -> true);
+      }
+    }
     System.exit(0);
   }
 }

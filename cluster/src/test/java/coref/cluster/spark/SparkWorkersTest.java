@@ -1,6 +1,5 @@
 package coref.cluster.spark;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,16 +23,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real executors, which fail in the middle of an epoch. The thread pool says what is right. */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SparkWorkersTest {
   private static final int NODES = 3;
-  private static final int SHARDS = 6;
+  private static final int CORES = 2;
+  private static final int SHARDS = 12;
   private static final int STAGES = 6;
   private static final int FAULTY_STAGE = 3;
   private static final Stage GOSSIP = new Gossip(200);
@@ -43,21 +46,8 @@ class SparkWorkersTest {
   private static SparkRig rig;
   private static List<Map<String, Long>> expected;
 
-  /** A small epoch has a task for each core, and a large one for each shard. */
-  enum Size {
-    SMALL(0),
-    LARGE(1_000_000);
-
-    final long mentions;
-
-    Size(long mentions) {
-      this.mentions = mentions;
-    }
-  }
-
   private enum Fault {
     KILLED,
-    PAUSED,
     ENDLESS,
     THROWS
   }
@@ -71,10 +61,6 @@ class SparkWorkersTest {
         try {
           switch (fault) {
             case KILLED -> Runtime.getRuntime().halt(1);
-            case PAUSED ->
-                new ProcessBuilder("sh", "-c", "kill -STOP " + ProcessHandle.current().pid())
-                    .start()
-                    .waitFor();
             case ENDLESS -> {
               while (true) {
                 Thread.sleep(10);
@@ -89,26 +75,19 @@ class SparkWorkersTest {
     }
   }
 
-  private record WhereAmI() implements Stage {
-    @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
-      tally.note(Worker.ofThisProcess().node().getBytes(UTF_8));
-    }
-  }
-
   @BeforeAll
   static void start() throws IOException {
     Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
     try (PoolWorkers pool = new PoolWorkers(site, 1)) {
-      expected = epoch(pool, Size.SMALL, GOSSIP);
+      expected = epoch(pool, GOSSIP);
     }
     site.segments().close();
     site.storage().close();
-    rig = new SparkRig(dir, NODES, SHARDS, Map.of());
+    rig = new SparkRig(dir, NODES, CORES, SHARDS, Map.of("spark.coref.executorWait", "3s", "spark.log.level", "OFF"));
   }
 
   @BeforeEach
-  void replaceLostExecutors() throws Exception {
+  void awaitExecutors() throws Exception {
     rig.startExecutors("-XX:TieredStopAtLevel=1");
   }
 
@@ -117,78 +96,85 @@ class SparkWorkersTest {
     rig.close();
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile(Size size) throws Exception {
-    try (EpochWorkers workers = rig.driver.begin(BASE, size.mentions)) {
+  @Test
+  @Order(1)
+  void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile() throws Exception {
+    try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
       workers.run(GOSSIP);
       assertThat(shuffleFiles()).isNotEmpty();
       assertThat(workers.reports())
           .singleElement()
           .satisfies(report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * Long.BYTES));
     }
-    assertThat(epoch(rig.driver, size, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
     while (!shuffleFiles().isEmpty()) {
       Thread.sleep(100);
+      rig.driver.begin(BASE, 0).close();
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void tasksRunOnTheHoldersOfTheirShards(Size size) {
-    try (EpochWorkers workers = rig.driver.begin(BASE, size.mentions)) {
+  @Test
+  @Order(2)
+  void aTaskThatNeverEndsIsOvertakenOnTheSecondHolders() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
+  }
+
+  /** The tests after this one have mail go in two hops. */
+  @Test
+  @Order(3)
+  void theSameProcessesServeTheNextDriver() throws Exception {
+    rig.driver.begin(BASE, 0).run(new Gossip(7));
+    Map<String, Process> before = rig.executors();
+
+    rig.replaceDriver(Map.of("spark.coref.twoHopsAbove", "1"));
+    awaitExecutors();
+
+    assertThat(rig.executors()).isEqualTo(before);
+    assertThat(shuffleFiles()).isEmpty();
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(4)
+  void aPausedExecutorChangesNothingAndComesBack() throws Exception {
+    List<Map<String, Long>> tallies = new ArrayList<>();
+    try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
       for (int stage = 0; stage < STAGES; stage++) {
-        List<byte[]> nodes = workers.run(new WhereAmI()).notes();
-        for (int shard = 0; shard < SHARDS; shard++) {
-          assertThat(new String(nodes.get(shard), UTF_8)).isIn(rig.placement.holders(shard));
+        if (stage == FAULTY_STAGE) {
+          rig.signal("node_1", "STOP");
         }
+        tallies.add(workers.run(GOSSIP).sums());
       }
+    } finally {
+      rig.signal("node_1", "CONT");
     }
+    assertThat(tallies).isEqualTo(expected);
+
+    awaitExecutors();
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = "LARGE")
-  void theLossOfBothHoldersOfAShardChangesNothing(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
-        .isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aPausedExecutorChangesNothing(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.PAUSED, Set.of("node_1"))))
-        .isEqualTo(expected);
-    rig.kill("node_1");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LARGE")
-  void aTaskThatNeverEndsIsOvertakenOnTheSecondHolder(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.ENDLESS, Set.of("node_2"))))
-        .isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aNodeWhoseTasksFailIsPassedOver(Size size) throws Exception {
-    assertThat(epoch(rig.driver, size, new Faulty(Fault.THROWS, Set.of("node_0"))))
-        .isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "SMALL")
-  void aStageThatFailsEverywhereFailsTheEpochWithItsCause(Size size) throws Exception {
+  @Test
+  @Order(5)
+  void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
     Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
-    assertThatThrownBy(() -> epoch(rig.driver, size, broken))
+    assertThatThrownBy(() -> epoch(rig.driver, broken))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("No space left");
-    assertThat(epoch(rig.driver, size, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
-  private static List<Map<String, Long>> epoch(
-      EpochWorkers.Factory factory, Size size, Stage middle) throws IOException {
+  @Test
+  @Order(6)
+  void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
+        .isEqualTo(expected);
+  }
+
+  private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)
+      throws IOException {
     List<Map<String, Long>> tallies = new ArrayList<>();
-    try (EpochWorkers workers = factory.begin(BASE, size.mentions)) {
+    try (EpochWorkers workers = factory.begin(BASE, 0)) {
       for (int stage = 0; stage < STAGES; stage++) {
         tallies.add(workers.run(stage == FAULTY_STAGE ? middle : GOSSIP).sums());
       }

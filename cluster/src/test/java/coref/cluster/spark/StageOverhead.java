@@ -19,7 +19,7 @@ final class StageOverhead {
   private StageOverhead() {}
 
   /**
-   * Arguments: a folder, nodes, shards, epochs, then any of large, spark.NAME=VALUE, -JVM_OPTION.
+   * Arguments: a folder, nodes, shards, epochs, then any of spark.NAME=VALUE, -JVM_OPTION.
    */
   public static void main(String[] args) throws Exception {
     int shards = Integer.parseInt(args[2]);
@@ -30,8 +30,7 @@ final class StageOverhead {
         .map(extra -> extra.split("=", 2))
         .forEach(pair -> settings.put(pair[0], pair[1]));
     try (SparkRig rig =
-        new SparkRig(Path.of(args[0]), Integer.parseInt(args[1]), shards, settings)) {
-      long mentions = extras.contains("large") ? Integer.MAX_VALUE : 0;
+        new SparkRig(Path.of(args[0]), Integer.parseInt(args[1]), 1, shards, settings)) {
       rig.startExecutors(
           extras.stream().filter(extra -> extra.startsWith("-")).toArray(String[]::new));
       for (int done = 0; done < Integer.parseInt(args[3]); done += EPOCHS_A_LINE) {
@@ -39,7 +38,7 @@ final class StageOverhead {
         long driver = cpuMillis(ProcessHandle.current());
         long executor = executorCpuMillis(rig);
         for (int epoch = 0; epoch < EPOCHS_A_LINE; epoch++) {
-          try (EpochWorkers workers = rig.driver.begin(Manifest.empty(shards, 0), mentions)) {
+          try (EpochWorkers workers = rig.driver.begin(Manifest.empty(shards, 0), 0)) {
             for (int stage = 0; stage < STAGES; stage++) {
               workers.run(new Gossip(2 * shards));
             }
@@ -58,7 +57,7 @@ final class StageOverhead {
   }
 
   private static long executorCpuMillis(SparkRig rig) {
-    return rig.executors().stream().mapToLong(executor -> cpuMillis(executor.toHandle())).sum()
+    return rig.executors().values().stream().mapToLong(executor -> cpuMillis(executor.toHandle())).sum()
         / rig.executors().size();
   }
 

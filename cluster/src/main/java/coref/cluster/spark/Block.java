@@ -1,0 +1,38 @@
+package coref.cluster.spark;
+
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One partition of the shuffle file that a task left.
+ *
+ * @param task Spark's id of that task
+ */
+record Block(Holder holder, long task, int partition) {
+
+  /** An executor, and where it serves its blocks. */
+  record Holder(String executor, String host, int port) implements Serializable {}
+
+  /** A task names a hundred blocks, and Java's serialization would be most of its cost. */
+  static byte[] pack(Collection<Block> blocks) {
+    ByteWriter out = new ByteWriter();
+    for (Block block : blocks) {
+      out.string(block.holder.executor).string(block.holder.host).varint(block.holder.port);
+      out.varint(block.task).varint(block.partition);
+    }
+    return out.toBytes();
+  }
+
+  static List<Block> unpack(byte[] bytes) {
+    List<Block> blocks = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      Holder holder = new Holder(in.string(), in.string(), in.count());
+      blocks.add(new Block(holder, in.varint(), in.count()));
+    }
+    return blocks;
+  }
+}

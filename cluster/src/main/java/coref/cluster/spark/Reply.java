@@ -1,0 +1,31 @@
+package coref.cluster.spark;
+
+import java.io.Serializable;
+import java.util.BitSet;
+import java.util.List;
+
+/** How a task ended. It never throws, since Spark would then end the job's other tasks too. */
+sealed interface Reply extends Serializable {
+
+  /**
+   * The task has left a shuffle file.
+   *
+   * @param filled the file's partitions that are not empty
+   * @param outcomes for each shard of its order
+   * @param exchangeNanos what it took to fetch the input, and to write the file
+   */
+  record Done(
+      Block.Holder holder, long task, BitSet filled, List<Outcome> outcomes, long exchangeNanos)
+      implements Reply {
+
+    /** Null if the partition is empty. */
+    Block block(int partition) {
+      return filled.get(partition) ? new Block(holder, task, partition) : null;
+    }
+  }
+
+  /** Another executor did not hand over a block. */
+  record Undelivered(String executor, String why) implements Reply {}
+
+  record Failed(String why) implements Reply {}
+}

@@ -1,0 +1,197 @@
+package coref.cluster.spark;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+
+import coref.cluster.spark.Block.Holder;
+import coref.store.DiskReserve;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.shuffle.IndexShuffleBlockResolver;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.ShuffleBlockId;
+import scala.Option;
+
+/**
+ * An executor's files in Spark's shuffle, and its way to the others'. An attempt at an epoch is one
+ * shuffle, and each task leaves one file in it.
+ */
+final class ShuffleFiles {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Another executor did not hand over a block. */
+  static final class UndeliveredException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    final String executor;
+
+    UndeliveredException(Block block, String why) {
+      super(why);
+      this.executor = block.holder().executor();
+    }
+  }
+
+  /** A block's bytes, or why there are none. */
+  private record Arrival(String name, byte[] bytes, Throwable failure) {}
+
+  private final BlockManager blocks;
+  private final IndexShuffleBlockResolver resolver;
+  private final Holder holder;
+  private final List<Long> tasks = new ArrayList<>();
+  private int current = -1;
+
+  ShuffleFiles(SparkEnv spark) {
+    blocks = spark.blockManager();
+    resolver = (IndexShuffleBlockResolver) spark.blockingShuffleManager().shuffleBlockResolver();
+    BlockManagerId id = blocks.blockManagerId();
+    holder = new Holder(id.executorId(), id.host(), id.port());
+  }
+
+  Holder holder() {
+    return holder;
+  }
+
+  /** If this shuffle is newer than the last, deletes that one's files and says so. */
+  synchronized boolean advanceTo(int shuffle) {
+    if (shuffle <= current) {
+      return false;
+    }
+    tasks.forEach(task -> resolver.removeDataByMap(current, task));
+    tasks.clear();
+    current = shuffle;
+    return true;
+  }
+
+  /** Fails rather than fill the disk. */
+  void write(int shuffle, long task, SortedMap<Integer, List<byte[]>> partitions)
+      throws IOException {
+    long[] lengths = new long[partitions.lastKey() + 1];
+    long total = 0;
+    for (var partition : partitions.entrySet()) {
+      lengths[partition.getKey()] = partition.getValue().stream().mapToLong(p -> p.length).sum();
+      total += lengths[partition.getKey()];
+    }
+    File file = resolver.createTempFile(resolver.getDataFile(shuffle, task));
+    try {
+      DiskReserve.require(file.toPath().getParent(), total);
+      try (OutputStream out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES)) {
+        for (List<byte[]> pieces : partitions.values()) {
+          for (byte[] piece : pieces) {
+            out.write(piece);
+          }
+        }
+      }
+      commit(shuffle, task, lengths, file);
+    } finally {
+      Files.deleteIfExists(file.toPath());
+    }
+  }
+
+  private synchronized void commit(int shuffle, long task, long[] lengths, File file)
+      throws IOException {
+    if (shuffle != current) {
+      throw new IOException("The task has outlived its epoch");
+    }
+    tasks.add(task);
+    resolver.writeMetadataFileAndCommit(shuffle, task, lengths, new long[0], file);
+  }
+
+  /**
+   * Hands each block to the reader, on this thread, in any order. There is one request for each
+   * other executor.
+   *
+   * @param patience how long to wait for the next block
+   */
+  void fetch(int shuffle, Collection<Block> wanted, Duration patience, BiConsumer<Block, byte[]> reader)
+      throws IOException, InterruptedException {
+    Map<Holder, List<Block>> byHolder = wanted.stream().collect(groupingBy(Block::holder));
+    List<Block> own = byHolder.containsKey(holder) ? byHolder.remove(holder) : List.of();
+    Map<String, Block> awaited = new HashMap<>();
+    Listener listener = new Listener();
+    for (var from : byHolder.entrySet()) {
+      List<String> names = new ArrayList<>();
+      for (Block block : from.getValue()) {
+        names.add(idOf(shuffle, block).name());
+        awaited.put(names.get(names.size() - 1), block);
+      }
+      // Connecting can take seconds, so a task does not try one dead executor after another.
+      if (!listener.hasFailed) {
+        request(from.getKey(), names, listener);
+      }
+    }
+    for (Block block : own) {
+      reader.accept(block, bytesOf(resolver.getBlockData(idOf(shuffle, block), Option.empty())));
+    }
+    while (!awaited.isEmpty()) {
+      Arrival arrival = listener.arrivals.poll(patience.toMillis(), MILLISECONDS);
+      if (arrival == null) {
+        throw new UndeliveredException(
+            awaited.values().iterator().next(), "no block came for " + patience.toSeconds() + " s");
+      }
+      if (arrival.failure != null) {
+        throw new UndeliveredException(awaited.get(arrival.name), arrival.failure.toString());
+      }
+      reader.accept(awaited.remove(arrival.name), arrival.bytes);
+    }
+  }
+
+  private void request(Holder from, List<String> names, Listener listener) {
+    blocks
+        .blockTransferService()
+        .fetchBlocks(
+            from.host(), from.port(), from.executor(), names.toArray(String[]::new), listener, null);
+  }
+
+  private static ShuffleBlockId idOf(int shuffle, Block block) {
+    return new ShuffleBlockId(shuffle, block.task(), block.partition());
+  }
+
+  private static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(buffer.size())];
+    try (InputStream in = buffer.createInputStream()) {
+      if (in.readNBytes(bytes, 0, bytes.length) < bytes.length) {
+        throw new IOException("A block is shorter than its " + bytes.length + " bytes");
+      }
+    }
+    return bytes;
+  }
+
+  private static final class Listener implements BlockFetchingListener {
+    final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    volatile boolean hasFailed;
+
+    @Override
+    public void onBlockFetchSuccess(String name, ManagedBuffer buffer) {
+      try {
+        arrivals.add(new Arrival(name, bytesOf(buffer), null));
+      } catch (IOException e) {
+        onBlockFetchFailure(name, e);
+      }
+    }
+
+    @Override
+    public void onBlockFetchFailure(String name, Throwable failure) {
+      arrivals.add(new Arrival(name, null, failure));
+      hasFailed = true;
+    }
+  }
+}

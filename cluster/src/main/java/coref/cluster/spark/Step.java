@@ -1,0 +1,69 @@
+package coref.cluster.spark;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** One stage or relay of an epoch, and which task's file holds the output of each of its parts. */
+final class Step {
+  /** The task that ran a part, and the part's place in that task's order. */
+  record Output(Reply.Done task, int place) {
+    Outcome outcome() {
+      return task.outcomes().get(place);
+    }
+  }
+
+  private final Work work;
+  private final Output[] outputs;
+
+  Step(Work work, int parts) {
+    this.work = work;
+    this.outputs = new Output[parts];
+  }
+
+  Work work() {
+    return work;
+  }
+
+  Output output(int part) {
+    return outputs[part];
+  }
+
+  /** Whether every part has run, although its output may have been lost since. */
+  boolean hasRun() {
+    return Arrays.stream(outputs).allMatch(Objects::nonNull);
+  }
+
+  /** The parts whose output cannot be had from these executors. */
+  List<Integer> missing(Set<String> executors) {
+    return IntStream.range(0, outputs.length)
+        .filter(part -> isMissing(part, executors))
+        .boxed()
+        .toList();
+  }
+
+  boolean isMissing(int part, Set<String> executors) {
+    Output output = outputs[part];
+    return output == null
+        || !(output.task.filled().isEmpty() || executors.contains(output.task.holder().executor()));
+  }
+
+  /** Takes a task's output for those of its parts that are missing. */
+  void accept(List<Integer> parts, Reply.Done task, Set<String> executors) {
+    for (int place = 0; place < parts.size(); place++) {
+      int part = parts.get(place);
+      Output output = new Output(task, place);
+      if (work instanceof Work.RunStage
+          && outputs[part] != null
+          && !outputs[part].outcome().agreesWith(output.outcome())) {
+        throw new IllegalStateException(
+            "%s gave another result when it ran again on shard %d".formatted(work.name(), part));
+      }
+      if (isMissing(part, executors)) {
+        outputs[part] = output;
+      }
+    }
+  }
+}
