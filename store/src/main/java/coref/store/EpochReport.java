@@ -23,19 +23,29 @@ public record EpochReport(
   public static final EpochReport NONE = new EpochReport(0, 0, List.of(), Map.of(), List.of());
 
   /**
-   * One stage: its wall time, its tasks' time in sum and at worst, and the bytes that they sent.
+   * One stage. What is left of its wall time on all cores, after tasks and exchange, was spent
+   * waiting at the barrier.
+   *
+   * @param taskMillis the stage's own work, summed over the shards
+   * @param exchangeMillis fetching mail, relaying it and writing it, summed over the cores
+   * @param slowestMillis the work on the slowest shard
+   * @param slowestNode the one whose task ended last; null on one machine
    */
   public record StageReport(
       String name,
       long millis,
+      int cores,
       long taskMillis,
+      long exchangeMillis,
       long slowestMillis,
       int slowestShard,
+      String slowestNode,
       long bytesSent)
       implements Serializable {
 
     /** From the stage's wall time, and the time of each shard's task. */
-    public static StageReport of(String name, long wallNanos, long[] taskNanos, long bytesSent) {
+    public static StageReport of(
+        String name, long wallNanos, int cores, long[] taskNanos, long bytesSent) {
       int slowest = 0;
       long sum = 0;
       for (int shard = 0; shard < taskNanos.length; shard++) {
@@ -45,10 +55,20 @@ public record EpochReport(
       return new StageReport(
           name,
           NANOSECONDS.toMillis(wallNanos),
+          cores,
           NANOSECONDS.toMillis(sum),
+          0,
           NANOSECONDS.toMillis(taskNanos[slowest]),
           slowest,
+          null,
           bytesSent);
+    }
+
+    /** The same, with what only a cluster has. */
+    public StageReport onCluster(long exchangeNanos, String node) {
+      long exchange = NANOSECONDS.toMillis(exchangeNanos);
+      return new StageReport(
+          name, millis, cores, taskMillis, exchange, slowestMillis, slowestShard, node, bytesSent);
     }
   }
 }

@@ -15,16 +15,28 @@ import java.util.TreeMap;
 public record Breakdown(
     int epochs, long millis, long bytesWritten, List<Stage> stages, Map<String, Long> counts) {
 
-  /** All runs of one stage: their wall time, their tasks' time, and that of each one's slowest. */
+  /**
+   * All runs of one stage: their wall time, the same times their cores, and the sums of their
+   * reports.
+   */
   public record Stage(
-      String name, int runs, long millis, long taskMillis, long slowestMillis, long bytesSent) {
+      String name,
+      int runs,
+      long millis,
+      long coreMillis,
+      long taskMillis,
+      long exchangeMillis,
+      long slowestMillis,
+      long bytesSent) {
 
     Stage plus(Stage other) {
       return new Stage(
           name,
           runs + other.runs,
           millis + other.millis,
+          coreMillis + other.coreMillis,
           taskMillis + other.taskMillis,
+          exchangeMillis + other.exchangeMillis,
           slowestMillis + other.slowestMillis,
           bytesSent + other.bytesSent);
     }
@@ -41,7 +53,9 @@ public record Breakdown(
                 name,
                 1,
                 stage.required("millis").asLong(),
+                stage.required("millis").asLong() * stage.path("cores").asLong(),
                 stage.required("task_millis").asLong(),
+                stage.path("exchange_millis").asLong(),
                 stage.required("slowest_millis").asLong(),
                 stage.required("bytes_sent").asLong());
         stages.merge(name, run, Stage::plus);
@@ -60,6 +74,6 @@ public record Breakdown(
   }
 
   Stage allStages() {
-    return stages.stream().reduce(new Stage("all", 0, 0, 0, 0, 0), Stage::plus);
+    return stages.stream().reduce(new Stage("all", 0, 0, 0, 0, 0, 0, 0), Stage::plus);
   }
 }

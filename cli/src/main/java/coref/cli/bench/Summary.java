@@ -85,17 +85,23 @@ public final class Summary {
     Breakdown.Stage all = epochs.allStages();
     double mentions = total.mentions();
     line(
-        "%n%-16s %5s %9s %11s %12s %16s",
-        "stage", "runs", "seconds", "in tasks s", "slowest s", "bytes/mention");
+        "%n%-16s %5s %9s %11s %11s %12s %16s",
+        "stage", "runs", "seconds", "in tasks s", "exchange s", "slowest s", "bytes/mention");
     epochs.stages().forEach(stage -> print(stage, mentions));
     print(all, mentions);
     line(
-        "Of %.1f s, %.1f were in stages, %.1f between them, and %.1f outside epochs. Tasks filled %.0f%% of the cores' time in stages.",
+        "Of %.1f s, %.1f were in stages, %.1f between them, and %.1f outside epochs.",
         total.seconds(),
         all.millis() / 1e3,
         (epochs.millis() - all.millis()) / 1e3,
-        total.seconds() - epochs.millis() / 1e3,
-        100.0 * all.taskMillis() / Math.max(1, all.millis() * cores));
+        total.seconds() - epochs.millis() / 1e3);
+    double percent =
+        100.0 / Math.max(1, all.coreMillis() > 0 ? all.coreMillis() : all.millis() * cores);
+    line(
+        "In stages, the cores spent %.0f%% on tasks, %.0f%% on the exchange, and %.0f%% waiting at barriers.",
+        percent * all.taskMillis(),
+        percent * all.exchangeMillis(),
+        100 - percent * (all.taskMillis() + all.exchangeMillis()));
     line(
         "For each new mention: %,.0f bytes sent, %,.0f written to each copy, %.1f proposals, %.2f mentions moved.",
         all.bytesSent() / mentions,
@@ -106,11 +112,12 @@ public final class Summary {
 
   private void print(Breakdown.Stage stage, double mentions) {
     line(
-        "%-16s %5d %9.2f %11.2f %12.2f %,16.0f",
+        "%-16s %5d %9.2f %11.2f %11.2f %12.2f %,16.0f",
         stage.name(),
         stage.runs(),
         stage.millis() / 1e3,
         stage.taskMillis() / 1e3,
+        stage.exchangeMillis() / 1e3,
         stage.slowestMillis() / 1e3,
         stage.bytesSent() / mentions);
   }

@@ -31,6 +31,9 @@ final class Term {
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
   private static final int MAX_FAILED_EPOCHS = 3;
 
+  /** Attempts fail quickly while ZooKeeper elects a leader, and no other node would do better. */
+  private static final Duration OUTAGE = Duration.ofSeconds(20);
+
   /** From a snapshot's retirement until the bookies have given back its space. */
   private static final Duration COLLECTION = Duration.ofMinutes(5);
 
@@ -43,7 +46,12 @@ final class Term {
   private long healthyAt = System.nanoTime();
   private boolean sharedFault;
 
-  Term(NodeConfig node, CuratorFramework curator, String leaderZnode, SparkDriver driver, Candidate.Connector servers)
+  Term(
+      NodeConfig node,
+      CuratorFramework curator,
+      String leaderZnode,
+      SparkDriver driver,
+      Candidate.Connector servers)
       throws IOException {
     this.node = node;
     this.leaderZnode = leaderZnode;
@@ -102,7 +110,7 @@ final class Term {
       healthyAt = System.nanoTime();
     }
     sharedFault |= driver.hasSharedFault();
-    Duration patience = sharedFault ? retention(node).plus(COLLECTION) : Duration.ZERO;
+    Duration patience = sharedFault ? retention(node).plus(COLLECTION) : OUTAGE;
     return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > patience.toNanos();
   }
 

@@ -173,8 +173,7 @@ final class Crew {
    * When most fail, the cause is not in them. Moving their shards would only add to the trouble.
    */
   synchronized boolean hasSharedFault() {
-    return 2 * present().filter(seat -> failed.contains(seat.executor)).count()
-        > present().count();
+    return 2 * present().filter(seat -> failed.contains(seat.executor)).count() > present().count();
   }
 
   /** Waits until every shard has an executor beside its files, or none seems to be on its way. */

@@ -62,8 +62,7 @@ final class Exchange {
   }
 
   private static Packet read(ByteReader in) {
-    return new Packet(
-        in.count(), in.count(), in.count(), in.count(), in.bytes());
+    return new Packet(in.count(), in.count(), in.count(), in.count(), in.bytes());
   }
 
   void send(int partition, Packet packet) {

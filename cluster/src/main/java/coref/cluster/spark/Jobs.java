@@ -57,7 +57,8 @@ final class Jobs {
             .submitJob(
                 new Orders(spark, shuffle, work, tasks),
                 new OnlyReply(),
-                asScala(IntStream.range(0, tasks.size()).<Object>mapToObj(i -> i).toList()).toList(),
+                asScala(IntStream.range(0, tasks.size()).<Object>mapToObj(i -> i).toList())
+                    .toList(),
                 new CallSite(work.name(), work.name()),
                 (place, reply) -> {
                   replies.accept((Integer) place, reply);

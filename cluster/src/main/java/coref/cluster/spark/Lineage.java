@@ -41,6 +41,10 @@ final class Lineage {
     return out.toBytes();
   }
 
+  Routes routes() {
+    return routes;
+  }
+
   /** Adds a stage, after a relay if it has mail to come in two hops. */
   Step extend(Stage stage) {
     if (routes.hasRelays() && !steps.isEmpty() && hasSent(steps.get(steps.size() - 1))) {
@@ -83,7 +87,8 @@ final class Lineage {
       parts.stream()
           .mapToInt(shard -> routes.bundleOf()[shard])
           .distinct()
-          .forEach(bundle -> collect(index - 1, senders(index, bundle), routes.column(bundle), mail));
+          .forEach(
+              bundle -> collect(index - 1, senders(index, bundle), routes.column(bundle), mail));
       parts.forEach(shard -> rows.add(new Order.Rows(segments.get(shard), writes(index, shard))));
     }
     return new Order(List.copyOf(parts), Block.pack(mail), rows, patience);

@@ -121,7 +121,8 @@ final class ShuffleFiles {
    *
    * @param patience how long to wait for the next block
    */
-  void fetch(int shuffle, Collection<Block> wanted, Duration patience, BiConsumer<Block, byte[]> reader)
+  void fetch(
+      int shuffle, Collection<Block> wanted, Duration patience, BiConsumer<Block, byte[]> reader)
       throws IOException, InterruptedException {
     Map<Holder, List<Block>> byHolder = wanted.stream().collect(groupingBy(Block::holder));
     List<Block> own = byHolder.containsKey(holder) ? byHolder.remove(holder) : List.of();
@@ -158,7 +159,12 @@ final class ShuffleFiles {
     blocks
         .blockTransferService()
         .fetchBlocks(
-            from.host(), from.port(), from.executor(), names.toArray(String[]::new), listener, null);
+            from.host(),
+            from.port(),
+            from.executor(),
+            names.toArray(String[]::new),
+            listener,
+            null);
   }
 
   private static ShuffleBlockId idOf(int shuffle, Block block) {

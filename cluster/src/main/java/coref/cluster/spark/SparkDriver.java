@@ -61,7 +61,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     }
     int twoHopsAbove = Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove"));
     Lineage lineage = new Lineage(base, Routes.of(bundles(), twoHopsAbove));
-    workers = new SparkWorkers(jobs, crew, base.sharding(), lineage, ++shuffle, this::sweep);
+    workers = new SparkWorkers(jobs, crew, lineage, ++shuffle, this::sweep);
     return workers;
   }
 

@@ -16,18 +16,15 @@ import java.util.stream.IntStream;
 final class SparkWorkers implements EpochWorkers {
   private final Jobs jobs;
   private final Crew crew;
-  private final Sharding sharding;
   private final Lineage lineage;
   private final int shuffle;
   private final Runnable whenClosed;
   private final List<StageReport> reports = new ArrayList<>();
   private volatile String running;
 
-  SparkWorkers(
-      Jobs jobs, Crew crew, Sharding sharding, Lineage lineage, int shuffle, Runnable whenClosed) {
+  SparkWorkers(Jobs jobs, Crew crew, Lineage lineage, int shuffle, Runnable whenClosed) {
     this.jobs = jobs;
     this.crew = crew;
-    this.sharding = sharding;
     this.lineage = lineage;
     this.shuffle = shuffle;
     this.whenClosed = whenClosed;
@@ -35,7 +32,7 @@ final class SparkWorkers implements EpochWorkers {
 
   @Override
   public Sharding sharding() {
-    return sharding;
+    return new Sharding(lineage.routes().shards());
   }
 
   @Override
@@ -55,13 +52,23 @@ final class SparkWorkers implements EpochWorkers {
       running = null;
     }
     List<Outcome> outcomes =
-        IntStream.range(0, sharding.shards()).mapToObj(s -> step.output(s).outcome()).toList();
-    long[] nanos = outcomes.stream().mapToLong(Outcome::nanos).toArray();
-    long sent = outcomes.stream().mapToLong(Outcome::bytesSent).sum();
-    reports.add(StageReport.of(stage.name(), System.nanoTime() - began, nanos, sent));
+        IntStream.range(0, lineage.routes().shards())
+            .mapToObj(s -> step.output(s).outcome())
+            .toList();
+    reports.add(report(stage, System.nanoTime() - began, outcomes, tasks));
     Tally tally = new Tally();
     outcomes.forEach(outcome -> tally.add(outcome.tally()));
     return tally;
+  }
+
+  private StageReport report(Stage stage, long wallNanos, List<Outcome> outcomes, Tasks tasks) {
+    return StageReport.of(
+            stage.name(),
+            wallNanos,
+            lineage.routes().bundles(),
+            outcomes.stream().mapToLong(Outcome::nanos).toArray(),
+            outcomes.stream().mapToLong(Outcome::bytesSent).sum())
+        .onCluster(tasks.exchangeNanos(), tasks.lastToEnd().node());
   }
 
   /** The name of the stage under way, or null. */

@@ -105,7 +105,8 @@ final class StageRunner {
   }
 
   /** Gives the parts of late tasks to their other nodes, once, if those have nothing to do. */
-  private void backUp(Step step, List<Running> live, List<List<Seat>> seats, Set<String> reachable) {
+  private void backUp(
+      Step step, List<Running> live, List<List<Seat>> seats, Set<String> reachable) {
     Set<Seat> busy = live.stream().map(Running::seat).collect(toSet());
     Multiset<Integer> copies = HashMultiset.create();
     live.forEach(task -> copies.addAll(task.order().parts()));
@@ -120,7 +121,9 @@ final class StageRunner {
             .filter(tasks::isLate)
             .flatMap(task -> task.order().parts().stream())
             .filter(part -> copies.count(part) == 1 && step.isMissing(part, reachable))
-            .filter(part -> spare.apply(part) != null && !failures.contains(lineage.shardOf(step, part)))
+            .filter(
+                part ->
+                    spare.apply(part) != null && !failures.contains(lineage.shardOf(step, part)))
             .toList();
     if (!parts.isEmpty()) {
       launch(step, parts, spare);
@@ -136,7 +139,8 @@ final class StageRunner {
             (seat, own) ->
                 seat.deal(own)
                     .forEach(
-                        share -> job.add(new Jobs.Task(seat, lineage.order(step, share, patience)))));
+                        share ->
+                            job.add(new Jobs.Task(seat, lineage.order(step, share, patience)))));
     tasks.launch(step, job);
   }
 
@@ -168,7 +172,11 @@ final class StageRunner {
   private void complain(Running task, Reply.Undelivered reply) {
     Set<String> reachable = crew.reachable();
     if (reachable.contains(task.seat().executor()) && reachable.contains(reply.executor())) {
-      LOG.warn("{} got no block from executor {}: {}", task.seat().node(), reply.executor(), reply.why());
+      LOG.warn(
+          "{} got no block from executor {}: {}",
+          task.seat().node(),
+          reply.executor(),
+          reply.why());
       if (task.order().patience().equals(LONG_PATIENCE)) {
         crew.unreachable(reply.executor());
       }

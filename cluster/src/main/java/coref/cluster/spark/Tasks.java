@@ -39,6 +39,8 @@ final class Tasks {
   private final Multimap<Step, Running> running = LinkedHashMultimap.create();
   private final ListMultimap<Step, Ended> done = ArrayListMultimap.create();
   private final BlockingQueue<Ended> replies = new LinkedBlockingQueue<>();
+  private long exchangeNanos;
+  private Seat lastToEnd;
 
   Tasks(Jobs jobs, int shuffle) {
     this.jobs = jobs;
@@ -82,8 +84,10 @@ final class Tasks {
       }
       if (running.remove(end.task.step, end.task)) {
         ended.add(end);
-        if (end.reply instanceof Reply.Done) {
+        if (end.reply instanceof Reply.Done reply) {
           done.put(end.task.step, end);
+          exchangeNanos += reply.exchangeNanos();
+          lastToEnd = end.task.seat;
         }
       }
     }
@@ -99,7 +103,9 @@ final class Tasks {
             > LATE_FACTOR * peers.get(peers.size() / 2).nanos + NOISE_NANOS;
   }
 
-  /** The seats of tasks that still run, although one that began later has done some of their parts. */
+  /**
+   * The seats of tasks that still run, although one that began later has done some of their parts.
+   */
   Set<Seat> overtaken(Step step) {
     return running.get(step).stream()
         .filter(task -> done.get(step).stream().anyMatch(end -> end.task.repeats(task)))
@@ -107,8 +113,13 @@ final class Tasks {
         .collect(toSet());
   }
 
-  List<Ended> done() {
-    return List.copyOf(done.values());
+  /** What the tasks that are done spent on the exchange. */
+  long exchangeNanos() {
+    return exchangeNanos;
+  }
+
+  Seat lastToEnd() {
+    return lastToEnd;
   }
 
   void cancel(Step step) {

@@ -78,7 +78,8 @@ sealed interface Work extends Serializable {
       char[] bundleOf = routes.bundleOf();
       exchange
           .receive(
-              order, packet -> routes.relay(bundleOf[packet.from()], routes.row(bundleOf[packet.to()])))
+              order,
+              packet -> routes.relay(bundleOf[packet.from()], routes.row(bundleOf[packet.to()])))
           .values()
           .stream()
           .flatMap(List::stream)

@@ -37,7 +37,8 @@ final class SparkRig implements AutoCloseable {
   private int term;
 
   /** Nodes are called node_0 and so on. Shard s runs on node s mod n. */
-  SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> settings) throws IOException {
+  SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> settings)
+      throws IOException {
     this.dir = dir;
     Secret.readOrCreate(dir.resolve("secret"));
     addresses = FreePorts.blocks(nodeCount, Optional.empty(), List.of());

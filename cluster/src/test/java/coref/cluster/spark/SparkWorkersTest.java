@@ -83,7 +83,13 @@ class SparkWorkersTest {
     }
     site.segments().close();
     site.storage().close();
-    rig = new SparkRig(dir, NODES, CORES, SHARDS, Map.of("spark.coref.executorWait", "3s", "spark.log.level", "OFF"));
+    rig =
+        new SparkRig(
+            dir,
+            NODES,
+            CORES,
+            SHARDS,
+            Map.of("spark.coref.executorWait", "3s", "spark.log.level", "OFF"));
   }
 
   @BeforeEach

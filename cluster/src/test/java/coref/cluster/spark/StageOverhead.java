@@ -18,9 +18,7 @@ final class StageOverhead {
 
   private StageOverhead() {}
 
-  /**
-   * Arguments: a folder, nodes, shards, epochs, then any of spark.NAME=VALUE, -JVM_OPTION.
-   */
+  /** Arguments: a folder, nodes, shards, epochs, then any of spark.NAME=VALUE, -JVM_OPTION. */
   public static void main(String[] args) throws Exception {
     int shards = Integer.parseInt(args[2]);
     List<String> extras = List.of(args).subList(4, args.length);
@@ -57,7 +55,9 @@ final class StageOverhead {
   }
 
   private static long executorCpuMillis(SparkRig rig) {
-    return rig.executors().values().stream().mapToLong(executor -> cpuMillis(executor.toHandle())).sum()
+    return rig.executors().values().stream()
+            .mapToLong(executor -> cpuMillis(executor.toHandle()))
+            .sum()
         / rig.executors().size();
   }
 

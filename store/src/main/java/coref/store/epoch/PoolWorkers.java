@@ -20,10 +20,12 @@ import java.util.stream.Stream;
 /** Runs epochs on this process's threads and segment files. */
 public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
   private final Site site;
+  private final int threads;
   private final ExecutorService pool;
 
   public PoolWorkers(Site site, int threads) {
     this.site = site;
+    this.threads = threads;
     this.pool =
         Executors.newFixedThreadPool(
             threads,
@@ -116,7 +118,8 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
         }
       }
       long[] nanos = results.stream().mapToLong(ShardTask.Result::nanos).toArray();
-      reports.add(StageReport.of(stage.name(), System.nanoTime() - start, nanos, bytesSent));
+      int cores = Math.min(threads, nanos.length);
+      reports.add(StageReport.of(stage.name(), System.nanoTime() - start, cores, nanos, bytesSent));
       return total;
     }
 
