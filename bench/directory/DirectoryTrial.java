@@ -81,7 +81,7 @@ public final class DirectoryTrial {
       workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
-      Directory.update(workers, Resolution.EMPTY);
+      Directory.update(workers, Resolution.EMPTY, 1);
       System.out.printf("day %d: %.1f us of CPU a mention;", day, (cpuNanos() - start) / 1e3 / (to - from));
       for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {
         System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));

@@ -53,6 +53,11 @@ public final class Pool implements AutoCloseable {
     }
   }
 
+  /** As an executor: it throws if the queue is full. */
+  public void execute(Runnable work) {
+    threads.execute(work);
+  }
+
   private static <T> void run(Callable<T> work, CompletableFuture<T> result) {
     try {
       if (!result.isDone()) {

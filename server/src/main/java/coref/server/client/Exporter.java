@@ -79,6 +79,8 @@ public final class Exporter {
     int pieces = (int) Math.min(wanted, Sharding.BUCKETS / parts);
     try (Parallel streams = new Parallel(STREAMS)) {
       streams.start(() -> client.download(path + "/model", partial("model")));
+      String decisions = path + "/decisions?part=" + part + "&parts=" + parts;
+      streams.start(() -> client.download(decisions, numbered("decisions-%05d.ndjson", part)));
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         String slice = "?part=" + piece + "&parts=" + parts * pieces;
         Path mentions = numbered("mentions-%05d.ndjson", piece);
@@ -88,7 +90,6 @@ public final class Exporter {
       }
       streams.awaitAll();
     }
-    Files.writeString(numbered("decisions-%05d.ndjson", part), "");
   }
 
   private void replaceEarlier() throws IOException {

@@ -114,7 +114,7 @@ final class Epochs implements AutoCloseable {
         .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
   }
 
-  private static Reading unpublished(long epoch) {
+  static Reading unpublished(long epoch) {
     return newest -> {
       String detail = "Epoch %d is not published; the newest is %d.";
       return completedFuture(new Problem(404, detail.formatted(epoch, newest.epoch())).toReply());

@@ -28,6 +28,8 @@ public final class Gateway implements AutoCloseable {
   private final Connections connections;
   private final Epochs epochs;
   private final Ingest ingest;
+  private final Decisions decisions;
+  private final Scorers scorers;
   private final List<Route> routes;
   private final Limits limits;
 
@@ -40,6 +42,10 @@ public final class Gateway implements AutoCloseable {
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     Queries queries = new Queries(deployment, epochs, metrics);
+    decisions = new Decisions(deployment, epochs, uploads, ingest, queries);
+    scorers = new Scorers(deployment.storage().blobs(), queries);
+    Explanations explanations = new Explanations(epochs, queries, scorers);
+    Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
     Operations operations = new Operations(deployment, epochs, ingest, blocking);
     routes =
@@ -48,11 +54,20 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/entities/{id}", READ, queries::entity),
             Route.get("/v1/search", READ, queries::search),
             Route.get("/v1/conflicts", READ, queries::conflicts),
+            Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
+            Route.get("/v1/changes", READ, new Changes(epochs, queries)::list),
+            Route.get(Reconciliation.PATH, READ, reconciliation::get),
+            Route.post(Reconciliation.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", WRITE, ingest::mentions),
+            Route.post("/v1/decisions", WRITE, decisions::make),
+            Route.get("/v1/decisions", READ, decisions::list),
+            Route.get("/v1/decisions/{id}", READ, decisions::get),
+            Route.delete("/v1/decisions/{id}", WRITE, decisions::revoke),
             Route.get("/v1/backlog", READ, ingest::backlog),
             Route.get("/v1/snapshots/{epoch}", READ, snapshots::describe),
             Route.get("/v1/snapshots/{epoch}/assignments", READ, snapshots::assignments),
             Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots::mentions),
+            Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),
             Route.post("/v1/refit", ADMIN, operations::refit),
@@ -121,6 +136,8 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
+    decisions.close();
+    scorers.close();
     ingest.close();
     epochs.close();
     blocking.close();

@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
+import coref.store.Batch;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -18,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class Ingest implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
   private static final int APPEND_SECONDS = 10;
+  private static final int ROOM_FOR_RULINGS = 10_000;
+  private static final String GATEWAY = "Coref-Gateway";
 
   /** Tells a client whether a backlog of zero speaks of the mentions that it sent. */
   private final String gateway = UUID.randomUUID().toString();
@@ -79,17 +83,28 @@ final class Ingest implements AutoCloseable {
               return parsers.call(() -> CheckedBody.parse(upload.read()));
             })
         .thenCompose(
-            body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)));
+            body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)))
+        .thenApply(this::acknowledgement);
+  }
+
+  /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */
+  CompletableFuture<Reply> ruling(Batch batch, Reply reply) {
+    return admit(new CheckedBody(List.of(batch)), bearable() + ROOM_FOR_RULINGS)
+        .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
+  }
+
+  private long bearable() {
+    return limits.backlogPerShard() * epochs.lastSeen().sharding().shards();
   }
 
   private CompletableFuture<Long> allowance(long more) {
-    long bearable = limits.backlogPerShard() * epochs.lastSeen().sharding().shards();
-    return deployment.backlogAllowed(bearable, weight() + more);
+    return deployment.backlogAllowed(bearable(), weight() + more);
   }
 
-  private CompletableFuture<Reply> admit(CheckedBody body, long allowed) {
+  /** Gives how many it stored. */
+  private CompletableFuture<Long> admit(CheckedBody body, long allowed) {
     if (body.mentions() == 0) {
-      return completedFuture(acknowledgement(0));
+      return completedFuture(0L);
     }
     if (!backlog.tryBegin(body, epochs.lastSeen().cut(), allowed)) {
       throw overloaded();
@@ -100,20 +115,20 @@ final class Ingest implements AutoCloseable {
         .handle((done, failure) -> appended(body, failure));
   }
 
-  private Reply appended(CheckedBody body, Throwable failure) {
+  private long appended(CheckedBody body, Throwable failure) {
     backlog.end(body);
     if (failure != null) {
       LOG.warn("Could not append {} mentions: {}", body.mentions(), failure.toString());
       throw unknownOutcome();
     }
-    metrics.acknowledged(body.mentions());
     deployment.wake();
-    return acknowledgement(body.mentions());
+    return body.mentions();
   }
 
   private Reply acknowledgement(long mentions) {
+    metrics.acknowledged(mentions);
     return Reply.object(json -> json.writeNumberField("acknowledged", mentions))
-        .withHeader("Coref-Gateway", gateway);
+        .withHeader(GATEWAY, gateway);
   }
 
   private static Problem overloaded() {
@@ -124,8 +139,8 @@ final class Ingest implements AutoCloseable {
 
   private static Problem unknownOutcome() {
     return Problem.unavailable(
-        "The ingest log did not confirm these mentions, and may or may not hold them;"
-            + " send them again, here or to another node.");
+        "The ingest log did not confirm this request, and may or may not hold it;"
+            + " send it again, here or to another node.");
   }
 
   CompletableFuture<Reply> backlog(Request request) {

@@ -1,6 +1,7 @@
 package coref.server.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.ByteArrayOutputStream;
@@ -35,6 +36,12 @@ final class Json {
 
   static void writeAll(Map<String, ?> fields, JsonGenerator json) throws IOException {
     for (Map.Entry<String, ?> field : fields.entrySet()) {
+      json.writeObjectField(field.getKey(), field.getValue());
+    }
+  }
+
+  static void writeAll(JsonNode object, JsonGenerator json) throws IOException {
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
       json.writeObjectField(field.getKey(), field.getValue());
     }
   }

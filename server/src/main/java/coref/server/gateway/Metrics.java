@@ -63,6 +63,11 @@ final class Metrics {
     gauge("mentions", "Mentions in that epoch", () -> resolution.get().mentions());
     gauge("entities", "Entities in that epoch", () -> resolution.get().entities());
     gauge("conflicts", "Conflicts in that epoch", () -> resolution.get().conflicts());
+    gauge("decisions", "Decisions that stand in that epoch", () -> resolution.get().decisions());
+    gauge(
+        "contradicted_decisions",
+        "Those of them that are contradicted",
+        () -> resolution.get().contradicted());
     gauge("settled", "1 if that epoch is settled", () -> resolution.get().settled() ? 1 : 0);
     gauge("epoch_seconds", "How long it took", () -> snapshot.get().report().millis() / 1e3);
     gauge(

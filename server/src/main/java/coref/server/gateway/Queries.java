@@ -23,18 +23,18 @@ import java.util.function.Function;
 
 /** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
 final class Queries {
-  private static final int PAGE = 100;
+  static final int PAGE = 100;
   private static final int HITS = 10;
   private static final int REMEMBERED_BYTES = 16 << 20;
   private static final String ATTRIBUTE = "attr.";
 
   /** Writes what was found as fields of the reply. */
-  private interface Writer<T> {
+  interface Writer<T> {
     void write(T found, JsonGenerator json) throws IOException;
   }
 
   /** Asks for something that a snapshot may not hold. */
-  private interface Question<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
+  interface Question<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
 
   private final Deployment deployment;
   private final Epochs epochs;
@@ -52,21 +52,21 @@ final class Queries {
   }
 
   CompletableFuture<Reply> mention(Request request) {
-    return epochs.readLatest(
-        reading(request, 1, reader -> reader.mention(request.argument()), Queries::writeResolved));
+    return answer(
+        request, null, 1, reader -> reader.mention(request.argument()), Queries::writeResolved);
   }
 
   CompletableFuture<Reply> entity(Request request) {
     int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
     Cursor cursor = cursor(request);
     Question<Listing> question = reader -> reader.entity(request.argument(), limit, cursor);
-    return read(cursor, reading(request, limit, question, Queries::writeListing));
+    return answer(request, cursor, limit, question, Queries::writeListing);
   }
 
   CompletableFuture<Reply> search(Request request) {
     Query query = query(request);
     Question<List<Hit>> question = reader -> reader.search(query).thenApply(Optional::of);
-    return epochs.readLatest(reading(request, query.limit(), question, Queries::writeHits));
+    return answer(request, null, query.limit(), question, Queries::writeHits);
   }
 
   CompletableFuture<Reply> conflicts(Request request) {
@@ -74,17 +74,21 @@ final class Queries {
     Cursor cursor = cursor(request);
     Question<Page<Conflict>> question =
         reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
-    return read(cursor, reading(request, limit, question, Queries::writeConflicts));
+    return answer(request, cursor, limit, question, Queries::writeConflicts);
   }
 
-  private CompletableFuture<Reply> read(Cursor cursor, Epochs.Reading reading) {
+  /**
+   * Answers with up to so many items from the cursor's snapshot, or without one from the newest.
+   */
+  <T> CompletableFuture<Reply> answer(
+      Request request, Cursor cursor, int items, Question<T> question, Writer<T> writer) {
+    Epochs.Reading reading = reading(request, items, question, writer);
     return cursor == null
         ? epochs.readLatest(reading)
         : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
-  private <T> Epochs.Reading reading(
-      Request request, int items, Question<T> question, Writer<T> writer) {
+  <T> Epochs.Reading reading(Request request, int items, Question<T> question, Writer<T> writer) {
     Turns turns = items > PAGE ? longPages : others;
     String url = request.http().uri();
     return snapshot ->
@@ -96,9 +100,13 @@ final class Queries {
       Manifest snapshot, Question<T> question, Writer<T> writer) {
     long epoch = snapshot.epoch();
     return question
-        .apply(new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false)))
+        .apply(reader(snapshot))
         .thenApply(
             found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
+  }
+
+  SnapshotReader reader(Manifest snapshot) {
+    return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
   }
 
   private static <T> Reply reply(long epoch, T found, Writer<T> writer) {
@@ -111,12 +119,12 @@ final class Queries {
 
   private static Reply notFound(long epoch) {
     String detail =
-        "Epoch %d has nothing with this id. A mention that was just acknowledged appears within"
+        "Epoch %d has nothing with this id. What was just acknowledged appears within"
             + " two epochs; /v1/search finds entities by name.";
     return new Problem(404, detail.formatted(epoch)).member("epoch", epoch).toReply();
   }
 
-  private static Cursor cursor(Request request) {
+  static Cursor cursor(Request request) {
     String text = request.parameter("cursor");
     return text == null ? null : Cursor.parse(text);
   }
@@ -193,7 +201,7 @@ final class Queries {
     MentionJson.write(mention, json);
   }
 
-  private static void writeNext(Page<?> page, JsonGenerator json) throws IOException {
+  static void writeNext(Page<?> page, JsonGenerator json) throws IOException {
     json.writeStringField("next", page.next() == null ? null : page.next().format());
   }
 }

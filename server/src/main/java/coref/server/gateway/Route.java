@@ -23,6 +23,10 @@ record Route(String method, String path, List<String> segments, Role role, Endpo
     return new Route("POST", path, List.of(path.split("/", -1)), role, endpoint);
   }
 
+  static Route delete(String path, Role role, Endpoint endpoint) {
+    return new Route("DELETE", path, List.of(path.split("/", -1)), role, endpoint);
+  }
+
   boolean matches(List<String> asked) {
     if (asked.size() != segments.size()) {
       return false;

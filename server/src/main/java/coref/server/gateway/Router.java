@@ -36,7 +36,12 @@ final class Router {
       Target target = Target.parse(http.path() == null ? "" : http.path(), http.query());
       Route route = find(http, target.segments());
       path = route.path();
-      authorize(http, route.role());
+      String inUrl = target.parameters().get(Reconciliation.TOKEN);
+      if (inUrl != null && path.equals(Reconciliation.PATH)) {
+        tokens.checkInUrl(inUrl);
+      } else {
+        authorize(http, route.role());
+      }
       String argument = route.argument(target.segments());
       reply =
           route

@@ -23,6 +23,8 @@ final class Snapshots {
   /** Each holds a chunk in memory while its reader takes its time. */
   private static final int MOST_STREAMS = 64;
 
+  private static final String NDJSON = "application/x-ndjson";
+
   private interface Chunks extends BiFunction<SnapshotReader, Slice, CompletableFuture<Chunk>> {}
 
   private final Deployment deployment;
@@ -59,6 +61,8 @@ final class Snapshots {
     json.writeBooleanField("settled", resolution.settled());
     json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
     json.writeNumberField("conflicts", resolution.conflicts());
+    json.writeNumberField("decisions", resolution.decisions());
+    json.writeNumberField("contradicted", resolution.contradicted());
     json.writeBooleanField("refitting", resolution.refit() != null);
     json.writeNumberField("shards", snapshot.sharding().shards());
   }
@@ -79,21 +83,35 @@ final class Snapshots {
   }
 
   CompletableFuture<Reply> assignments(Request request) {
-    return stream(request, "text/tab-separated-values; charset=utf-8", SnapshotReader::assignments);
+    return stream(
+        request,
+        "text/tab-separated-values; charset=utf-8",
+        slice(request),
+        SnapshotReader::assignments);
   }
 
   CompletableFuture<Reply> mentions(Request request) {
-    return stream(request, "application/x-ndjson", SnapshotReader::mentions);
+    return stream(request, NDJSON, slice(request), SnapshotReader::mentions);
   }
 
-  private CompletableFuture<Reply> stream(Request request, String type, Chunks chunks) {
-    if (request.http().version() == HttpVersion.HTTP_1_0) {
-      throw new Problem(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
-    }
+  CompletableFuture<Reply> decisions(Request request) {
+    Slice mentions = slice(request);
+    return stream(
+        request, NDJSON, Slice.ALL, (reader, rest) -> reader.decisions().lines(mentions, rest));
+  }
+
+  private static Slice slice(Request request) {
     if ((request.parameter("part") == null) != (request.parameter("parts") == null)) {
       throw new BadInputException("\"part\" and \"parts\" go together; give both, or neither");
     }
-    Slice slice = Slice.of(request.integer("part", 0), request.integer("parts", 1));
+    return Slice.of(request.integer("part", 0), request.integer("parts", 1));
+  }
+
+  private CompletableFuture<Reply> stream(
+      Request request, String type, Slice slice, Chunks chunks) {
+    if (request.http().version() == HttpVersion.HTTP_1_0) {
+      throw new Problem(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
+    }
     if (!streams.tryAcquire()) {
       throw Problem.overloaded("Too many streams are open here; try again, or ask another node.");
     }

@@ -61,6 +61,13 @@ public final class Tokens {
     }
   }
 
+  /** URLs end up in logs and in saved projects, so only the least token is good in one. */
+  void checkInUrl(String token) {
+    if (roleOf(token.getBytes(UTF_8)) != Role.READ) {
+      throw new Problem(403, "A URL may hold only the read token; `coref token read` gives it.");
+    }
+  }
+
   private Role roleOf(byte[] offered) {
     for (Map.Entry<Role, byte[]> token : tokens.entrySet()) {
       if (MessageDigest.isEqual(offered, token.getValue())) {

@@ -14,6 +14,7 @@ import java.util.Enumeration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Receives request bodies in bounded memory. A body is charged for the bytes that have come, not
@@ -35,15 +36,24 @@ final class Uploads {
 
   /** Succeeds with the whole body, which the caller has to release. */
   Future<Upload> receive(HttpServerRequest request) {
+    return receive(request, limits.requestBytes());
+  }
+
+  /** The whole of a body that is short enough to be read on the event loop. */
+  CompletableFuture<byte[]> receiveSmall(HttpServerRequest request, int most) {
+    return receive(request, most).map(Upload::drain).toCompletionStage().toCompletableFuture();
+  }
+
+  private Future<Upload> receive(HttpServerRequest request, long most) {
     String length = request.getHeader("Content-Length");
-    if (length != null && Long.parseLong(length) > limits.requestBytes()) {
-      throw tooLarge();
+    if (length != null && Long.parseLong(length) > most) {
+      throw tooLarge(most);
     }
     String encoding = request.getHeader("Content-Encoding");
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new Problem(415, "The body is encoded; send it as it is. Nothing was stored.");
     }
-    Upload upload = new Upload();
+    Upload upload = new Upload(most);
     arriving.add(upload);
     request.handler(upload::add);
     request.endHandler(end -> upload.complete());
@@ -63,11 +73,11 @@ final class Uploads {
     }
   }
 
-  private Problem tooLarge() {
+  private static Problem tooLarge(long most) {
     return new Problem(
         413,
         "The body is over %d bytes; send it in several requests. Nothing was stored."
-            .formatted(limits.requestBytes()));
+            .formatted(most));
   }
 
   private void makeRoom(Upload growing) {
@@ -86,7 +96,12 @@ final class Uploads {
     private final Promise<Upload> received = Promise.promise();
     private final Deque<byte[]> pieces = new ArrayDeque<>();
     private Buffer last = Buffer.buffer();
+    private final long most;
     private long bytes;
+
+    private Upload(long most) {
+      this.most = most;
+    }
 
     private void add(Buffer more) {
       if (!arriving.contains(this)) {
@@ -99,8 +114,8 @@ final class Uploads {
       }
       bytes += more.length();
       held += more.length();
-      if (bytes > limits.requestBytes()) {
-        refuse(tooLarge());
+      if (bytes > most) {
+        refuse(tooLarge(most));
       }
       makeRoom(this);
     }
@@ -138,6 +153,13 @@ final class Uploads {
               return new ByteArrayInputStream(pieces.remove());
             }
           });
+    }
+
+    private byte[] drain() {
+      Buffer all = Buffer.buffer();
+      pieces.forEach(all::appendBytes);
+      release();
+      return all.getBytes();
     }
 
     void release() {

@@ -16,18 +16,24 @@ import java.util.Map;
  * new digest. Tiers are geometric and digests are for small entities, so that costs a bounded
  * amount for each mention that changed.
  */
-record Describe() implements Stage {
+record Describe(long epoch) implements Stage {
   static final int POSTINGS = 33;
   static final int ENTRIES = 34;
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
+    History history = new History(shard, mail, epoch);
     Inbox.byKey(
-        mail, Report.CONTRIBUTIONS, (entity, messages) -> update(shard, mail, entity, messages));
+        mail,
+        Report.CONTRIBUTIONS,
+        (entity, messages) -> update(shard, mail, entity, messages, history));
+    history.save();
   }
 
-  private static void update(Shard shard, Mail mail, long entity, List<byte[]> messages) {
+  private static void update(
+      Shard shard, Mail mail, long entity, List<byte[]> messages, History history) {
     Profile profile = new Profile(shard, entity);
+    long oldSize = profile.size();
     int oldTier = profile.tier();
     byte[] oldDigest = profile.digest();
     Map<Spelling, Boolean> had = new LinkedHashMap<>();
@@ -37,6 +43,7 @@ record Describe() implements Stage {
       profile.add(mention);
     }
     profile.save(shard, had.keySet());
+    history.note(entity, oldSize, profile.size());
 
     int tier = profile.tier();
     byte[] digest = profile.digest();

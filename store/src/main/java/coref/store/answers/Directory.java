@@ -11,10 +11,13 @@ import coref.inference.stage.Workers;
 public final class Directory {
   private Directory() {}
 
-  /** Takes up the epoch's changes. Call it after the search, with the resolution that it gave. */
-  public static void update(Workers workers, Resolution resolution) {
+  /**
+   * Takes up the epoch's changes, and adds them to the {@link History}. Call it after the search,
+   * with the resolution that it gave.
+   */
+  public static void update(Workers workers, Resolution resolution, long epoch) {
     if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
-      workers.run(new Describe());
+      workers.run(new Describe(epoch));
       workers.run(new Index());
     }
   }

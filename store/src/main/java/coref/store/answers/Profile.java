@@ -85,6 +85,10 @@ final class Profile {
     return new Entity(Ids.format(entity), name.type, name.text, size, attrs);
   }
 
+  long size() {
+    return size;
+  }
+
   /** The size in coarse steps, as of the last {@link #save}. */
   int tier() {
     return tier;

@@ -22,7 +22,12 @@ interface Question<A> {
     NAMES_LIKE(NamesLike::readFrom),
     PROFILE_OF(ProfileOf::readFrom),
     CONFLICTS_FROM(ConflictsFrom::readFrom),
-    LINES_OF(LinesOf::readFrom);
+    LINES_OF(LinesOf::readFrom),
+    VERDICTS_FROM(VerdictsFrom::readFrom),
+    HISTORY_ROW(HistoryRow::readFrom),
+    TIES_OF(TiesOf::readFrom),
+    HOLDERS_OF(HoldersOf::readFrom),
+    SUM_OF(SumOf::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, Question<?>> reader;

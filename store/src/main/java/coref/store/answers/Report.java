@@ -20,17 +20,20 @@ record Report(Resolution resolution) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Lookup lookup = new Lookup(shard, resolution);
+    History.Flows flows = new History.Flows();
     int[] changed = {0};
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
-          changed[0] += report(lookup, handle, Change.fromRow(row), mail) ? 1 : 0;
+          changed[0] += report(lookup, handle, Change.fromRow(row), flows, mail) ? 1 : 0;
           return true;
         });
+    flows.send(mail);
     tally.add(CHANGED, changed[0]);
   }
 
-  private static boolean report(Lookup lookup, long handle, Change change, Mail mail) {
+  private static boolean report(
+      Lookup lookup, long handle, Change change, History.Flows flows, Mail mail) {
     long entity = lookup.assignment(handle).entity();
     if (change.before() != null
         && change.before().entity() == entity
@@ -41,6 +44,7 @@ record Report(Resolution resolution) implements Stage {
     if (change.before() != null) {
       Mention before = change.replaced() == null ? mention : change.replaced();
       send(mail, change.before().entity(), Contribution.leaving(before));
+      flows.add(change.before().entity(), entity);
     }
     send(mail, entity, Contribution.joining(mention));
     return true;

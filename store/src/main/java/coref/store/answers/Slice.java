@@ -5,6 +5,8 @@ import coref.model.BadInputException;
 
 /** The mentions whose handles lie from {@code first} to {@code last}, both included. */
 public record Slice(long first, long last) {
+  public static final Slice ALL = new Slice(0, Long.MAX_VALUE);
+
   /**
    * One of {@code parts} slices of about equal size, counted from 0.
    *
@@ -19,5 +21,9 @@ public record Slice(long first, long last) {
     }
     Sharding even = new Sharding(parts);
     return new Slice(even.firstKey(part), even.lastKey(part));
+  }
+
+  public boolean contains(long handle) {
+    return handle >= first && handle <= last;
   }
 }

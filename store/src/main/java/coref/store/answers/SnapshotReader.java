@@ -6,11 +6,13 @@ import coref.inference.rows.Ids;
 import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.model.Mention;
+import coref.model.Model;
 import coref.store.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Reads one snapshot across its shards. It never blocks and holds no state, so make one for each
@@ -67,6 +69,21 @@ public final class SnapshotReader {
   /** The best entities first. */
   public CompletableFuture<List<Hit>> search(Query query) {
     return new Search(asker, query).run();
+  }
+
+  /** A page of the feed, whose epochs this snapshot has to include. It may be short, or empty. */
+  public CompletableFuture<Page<EntityChange>> changes(ChangeFeed feed, int limit) {
+    checkLimit(limit, MAX_LIMIT);
+    return feed.read(asker, limit);
+  }
+
+  /** With this snapshot's model, and where to work with it. */
+  public Scorer scorer(Model model, Executor executor) {
+    return new Scorer(asker, model, executor);
+  }
+
+  public DecisionReader decisions() {
+    return new DecisionReader(asker);
   }
 
   /** A page of the conflicts. The last page may be empty. */

@@ -32,7 +32,7 @@ final class EpochBuilder {
   /** The stages of an epoch, but for the last. */
   interface Resolver {
     Distributor.Outcome resolve(
-        Pipeline workers, Resolution previous, Source source, boolean refit);
+        Pipeline workers, long epoch, Resolution previous, Source source, boolean refit);
   }
 
   private final Site site;
@@ -49,9 +49,9 @@ final class EpochBuilder {
   /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
   static Resolver inference(Models models, Settings search) {
     Distributor distributor = new Distributor(models, search, null);
-    return (workers, previous, source, refit) -> {
+    return (workers, epoch, previous, source, refit) -> {
       Distributor.Outcome outcome = distributor.advance(workers, previous, source, refit);
-      Directory.update(workers, outcome.resolution());
+      Directory.update(workers, outcome.resolution(), epoch);
       return outcome;
     };
   }
@@ -99,7 +99,8 @@ final class EpochBuilder {
       EpochWorkers workers, Manifest base, Source source, boolean refit, Tally totals) {
     Pipeline pipeline = new Pipeline(workers);
     Distributor.Outcome outcome =
-        site.host(() -> resolver.resolve(pipeline, base.resolution(), source, refit));
+        site.host(
+            () -> resolver.resolve(pipeline, base.epoch() + 1, base.resolution(), source, refit));
     pipeline.flush();
     Tally written = workers.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT));
     List<List<Segment>> stacks = WriteSegments.stacks(written);

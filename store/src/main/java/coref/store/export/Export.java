@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.decisions.Verdict;
 import coref.model.BadInputException;
 import coref.model.ByteWriter;
+import coref.model.Decision;
 import coref.model.Hashes;
 import coref.model.Lines;
 import coref.model.Mention;
@@ -35,7 +37,8 @@ public record Export(Path folder) {
   /**
    * What snapshot.json holds.
    *
-   * @param digest of this folder's mentions and assignments, or null if the exporter gave none
+   * @param digest of this folder's mentions, assignments and decisions, or null if the exporter
+   *     gave none
    */
   record Header(Claim claim, int part, int parts, String digest) {}
 
@@ -46,7 +49,7 @@ public record Export(Path folder) {
    * @param snapshot the JSON that the API gives for the snapshot
    */
   public void seal(byte[] snapshot, int part, int parts) throws IOException {
-    long digest = 0;
+    long digest = readDecisions(decision -> {});
     for (Path file : mentionFiles()) {
       digest += readMentions(file, mention -> {});
     }
@@ -119,16 +122,22 @@ public record Export(Path folder) {
     return files("assignments*.tsv");
   }
 
-  /** A score that left decisions out would not be the snapshot's. */
-  void requireNoDecisions() throws IOException {
+  /** Gives each decision that is not revoked, and returns the decisions' share of the digest. */
+  long readDecisions(Consumer<Decision> consumer) throws IOException {
+    long[] digest = {0};
     for (Path file : files("decisions*.ndjson")) {
       readLines(
           file,
           line -> {
-            throw new BadInputException(
-                "this build takes no decisions, so none of its snapshots has any");
+            JsonNode json = DecisionJson.parse(line.bytes());
+            Decision decision = DecisionJson.decisionIn(json);
+            digest[0] += Hashes.of(json.toString());
+            if (!json.path("status").asText().equals(Verdict.Status.REVOKED.label())) {
+              consumer.accept(decision);
+            }
           });
     }
+    return digest[0];
   }
 
   /** Returns the file's share of the digest. */

@@ -4,6 +4,7 @@ import coref.inference.rows.Lookup;
 import coref.inference.stage.Sharding;
 import coref.model.Hashes;
 import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The first half of verification: each mention of an export appears once, and is assigned once. */
 final class Pairing {
@@ -30,18 +31,18 @@ final class Pairing {
   }
 
   /**
-   * Gives each mention with its entity's id, on several threads.
+   * Gives each mention with its entity and its ties, on several threads.
    *
    * @return whether the lines have the digest that the exporter recorded
    */
-  boolean run(BiConsumer<String, Mention> consumer) throws IOException {
-    export.requireNoDecisions();
+  boolean run(Consumer<Member> consumer) throws IOException {
     List<Path> mentionFiles = export.mentionFiles();
     List<Path> assignmentFiles = export.assignmentFiles();
     int buckets = workspace.buckets(assignmentFiles);
     Spill mentions = new Spill(buckets, bucket -> workspace.file("mentions", bucket));
     Spill assignments = new Spill(buckets, bucket -> workspace.file("assignments", bucket));
     LongAdder digest = new LongAdder();
+    digest.add(spillTies(buckets));
     workspace.run(
         mentionFiles.size(),
         i ->
@@ -64,7 +65,36 @@ final class Pairing {
         || header.digest().equals(HexFormat.of().toHexDigits(digest.sum()));
   }
 
-  private void pair(int bucket, BiConsumer<String, Mention> consumer) throws IOException {
+  /** Returns the decisions' share of the digest. */
+  private long spillTies(int buckets) throws IOException {
+    Spill ties = new Spill(buckets, bucket -> workspace.file("ties", bucket));
+    long digest =
+        export.readDecisions(
+            decision ->
+                decision.mentions().stream()
+                    .filter(this::isInSlice)
+                    .forEach(
+                        id ->
+                            ties.add(
+                                Hashes.of(id), out -> out.string(id).fixed64(decision.tie(id)))));
+    ties.finish();
+    return digest;
+  }
+
+  private boolean isInSlice(String id) {
+    return new Sharding(header.parts()).shardOf(Lookup.keyOf(id)) == header.part();
+  }
+
+  private Map<String, LongArrayList> readTies(int bucket) throws IOException {
+    Map<String, LongArrayList> ties = new HashMap<>();
+    Spill.read(
+        workspace.file("ties", bucket),
+        in -> ties.computeIfAbsent(in.string(), id -> new LongArrayList(1)).add(in.fixed64()));
+    Files.delete(workspace.file("ties", bucket));
+    return ties;
+  }
+
+  private void pair(int bucket, Consumer<Member> consumer) throws IOException {
     Map<String, String> entities = new HashMap<>();
     Spill.read(
         workspace.file("assignments", bucket),
@@ -74,7 +104,7 @@ final class Pairing {
             throw invalid(id, "is assigned more than once");
           }
         });
-    Sharding slices = new Sharding(header.parts());
+    Map<String, LongArrayList> ties = readTies(bucket);
     Spill.read(
         workspace.file("mentions", bucket),
         in -> {
@@ -86,11 +116,17 @@ final class Pairing {
                 entity == null ? "is assigned to no entity" : "appears more than once");
           }
           // So that no other slice can hold it too.
-          if (slices.shardOf(Lookup.keyOf(mention.id())) != header.part()) {
+          if (!isInSlice(mention.id())) {
             throw invalid(mention.id(), "does not belong to slice " + header.part());
           }
-          consumer.accept(entity, mention);
+          LongArrayList ends = ties.remove(mention.id());
+          consumer.accept(
+              new Member(entity, mention, ends == null ? new long[0] : ends.toLongArray()));
         });
+    if (!ties.isEmpty()) {
+      throw invalid(
+          ties.keySet().iterator().next(), "has a decision, but is not among the mentions");
+    }
     entities.forEach(
         (id, entity) -> {
           if (!entity.equals(PAIRED)) {

@@ -30,13 +30,15 @@ final class Scoring {
   }
 
   /** Thread-safe. */
-  void add(String entity, Mention mention) {
+  void add(Member member) {
     if (model == null) {
       throw new InvalidExportException(
-          "the snapshot is said to be empty, but has the mention \"" + mention.id() + "\"");
+          "the snapshot is said to be empty, but has the mention \""
+              + member.mention().id()
+              + "\"");
     }
     // Hashed twice, since across machines the first hash has chosen which entities come here.
-    members.add(Hashes.of(Hashes.of(entity), 0), out -> mention.writeTo(out.string(entity)));
+    members.add(Hashes.of(Hashes.of(member.entity()), 0), member::writeTo);
   }
 
   Totals finish() throws IOException {
@@ -52,8 +54,9 @@ final class Scoring {
     Spill.read(
         workspace.file("members", bucket),
         in -> {
-          String id = in.string();
-          Mention mention = Mention.readFrom(in);
+          Member member = Member.readFrom(in);
+          String id = member.entity();
+          Mention mention = member.mention();
           Entity entity =
               entities.computeIfAbsent(id, absent -> new Entity(mention.type(), model.empty()));
           if (entity.type != mention.type()) {
@@ -64,7 +67,7 @@ final class Scoring {
                     + mention.id()
                     + "\"");
           }
-          entity.summary.add(model.summarize(mention));
+          entity.summary.add(model.summarize(mention).tie(member.ties()));
           mentions[0]++;
         });
     Files.delete(workspace.file("members", bucket));

@@ -3,7 +3,6 @@ package coref.store.export;
 import com.fasterxml.jackson.core.JacksonException;
 import coref.model.BadInputException;
 import coref.model.Hashes;
-import coref.model.Mention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,9 +78,7 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
     Spill members = new Spill(shares.size(), share -> shares.get(share).resolve(name + ".members"));
     try (Workspace workspace = workspace()) {
       Pairing pairing = new Pairing(export, header, workspace);
-      if (!pairing.run(
-          (entity, mention) ->
-              members.add(Hashes.of(entity), record -> mention.writeTo(record.string(entity))))) {
+      if (!pairing.run(member -> members.add(Hashes.of(member.entity()), member::writeTo))) {
         throw edited(export);
       }
     }
@@ -117,12 +114,12 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
               Spill.read(
                   files.get(i),
                   in -> {
-                    String entity = in.string();
-                    if (Math.floorMod(Hashes.of(entity), first.parts) != first.share) {
+                    Member member = Member.readFrom(in);
+                    if (Math.floorMod(Hashes.of(member.entity()), first.parts) != first.share) {
                       throw new InvalidExportException(
                           files.get(i) + " belongs to another share than " + first.share);
                     }
-                    scoring.add(entity, Mention.readFrom(in));
+                    scoring.add(member);
                   }));
       return new Share(claim, first.share, first.parts, scoring.finish());
     }

@@ -107,7 +107,7 @@ final class ScriptedCorpus implements AutoCloseable {
     Resolution resolution =
         new Resolution(
             1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0);
-    Directory.update(workers, resolution);
+    Directory.update(workers, resolution, manifest.epoch() + 1);
     workers.endEpoch();
     manifest =
         new Manifest(

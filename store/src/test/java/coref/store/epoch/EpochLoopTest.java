@@ -86,7 +86,7 @@ final class EpochLoopTest {
   }
 
   private Distributor.Outcome storeIds(
-      Workers workers, Resolution previous, Source source, boolean refit) {
+      Workers workers, long epoch, Resolution previous, Source source, boolean refit) {
     refits.add(refit);
     workers.run(
         (shard, mail, tally) ->

@@ -71,7 +71,11 @@ final class RecordWrites {
                 .host(
                     () ->
                         resolver.resolve(
-                            new Pipeline(workers), manifest.resolution(), source, false))
+                            new Pipeline(workers),
+                            manifest.epoch() + 1,
+                            manifest.resolution(),
+                            source,
+                            false))
                 .resolution();
         workers.run((shard, mail, tally) -> save(shard, file));
         Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));

@@ -1,0 +1,101 @@
+package coref.server.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.inference.rows.Ids;
+import coref.model.BadInputException;
+import coref.store.Manifest;
+import coref.store.answers.ChangeFeed;
+import coref.store.answers.Cursor;
+import coref.store.answers.EntityChange;
+import coref.store.answers.EntityChange.Kind;
+import coref.store.answers.Page;
+import coref.store.answers.SnapshotReader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The feed of entities that were created, merged and split. */
+record Changes(Epochs epochs, Queries queries) {
+  CompletableFuture<Reply> list(Request request) {
+    int limit = request.limit(Queries.PAGE, SnapshotReader.MAX_LIMIT);
+    return epochs.readLatest(
+        snapshot -> {
+          ChangeFeed feed = feed(request, snapshot);
+          long last = Math.max(feed.from(), feed.to());
+          if (last > snapshot.epoch()) {
+            return Epochs.unpublished(last).apply(snapshot);
+          }
+          return queries
+              .reading(
+                  request,
+                  limit,
+                  reader -> reader.changes(feed, limit).thenApply(Optional::of),
+                  (page, json) -> write(feed, page, json))
+              .apply(snapshot);
+        });
+  }
+
+  private static ChangeFeed feed(Request request, Manifest newest) {
+    Cursor cursor = Queries.cursor(request);
+    if (cursor != null) {
+      return ChangeFeed.after(cursor);
+    }
+    int from = request.integer("from", -1);
+    if (from < 0) {
+      throw new BadInputException(
+          "\"from\" is missing or negative; give the epoch after which to list the changes");
+    }
+    long to = request.parameter("to") == null ? newest.epoch() : request.integer("to", 0);
+    if (to < from && request.parameter("to") != null) {
+      throw new BadInputException("\"to\" is " + to + "; expected " + from + " or later");
+    }
+    String kinds = request.parameter("kind");
+    return ChangeFeed.of(
+        from,
+        to,
+        kinds == null
+            ? List.of(Kind.values())
+            : Arrays.stream(kinds.split(",", -1)).map(Changes::kind).toList());
+  }
+
+  private static Kind kind(String label) {
+    for (Kind kind : Kind.values()) {
+      if (kind.label().equals(label)) {
+        return kind;
+      }
+    }
+    throw new BadInputException(
+        "\"kind\" has \"" + label + "\"; expected \"created\", \"merged\" or \"split\"");
+  }
+
+  private static void write(ChangeFeed feed, Page<EntityChange> page, JsonGenerator json)
+      throws IOException {
+    json.writeNumberField("from", feed.from());
+    json.writeNumberField("to", feed.to());
+    json.writeArrayFieldStart("changes");
+    for (EntityChange change : page.items()) {
+      json.writeStartObject();
+      json.writeNumberField("epoch", change.epoch());
+      json.writeStringField("kind", change.kind().label());
+      writeShare(change.entity(), change.mentions(), json);
+      json.writeArrayFieldStart("into");
+      for (EntityChange.Share share : change.into()) {
+        json.writeStartObject();
+        writeShare(share.entity(), share.mentions(), json);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    Queries.writeNext(page, json);
+  }
+
+  private static void writeShare(long entity, long mentions, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("entity", Ids.format(entity));
+    json.writeNumberField("mentions", mentions);
+  }
+}

@@ -1,0 +1,63 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.store.Manifest;
+import coref.store.answers.Entity;
+import coref.store.answers.Scorer.Alternative;
+import coref.store.answers.Scorer.Explanation;
+import coref.store.answers.Scorer.Fit;
+import coref.store.answers.SnapshotReader.Resolved;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Says why a mention is in its entity, and in no other. */
+record Explanations(Epochs epochs, Queries queries, Scorers scorers) {
+  private record Term(String name, long score) {}
+
+  CompletableFuture<Reply> explain(Request request) {
+    return epochs.readLatest(
+        snapshot -> {
+          Queries.Question<Explanation> question =
+              reader ->
+                  reader.mention(request.argument()).thenCompose(found -> explain(found, snapshot));
+          return queries.reading(request, 1, question, Explanations::write).apply(snapshot);
+        });
+  }
+
+  private CompletableFuture<Optional<Explanation>> explain(
+      Optional<Resolved> found, Manifest snapshot) {
+    return found.isEmpty()
+        ? completedFuture(Optional.empty())
+        : scorers.with(snapshot, scorer -> scorer.explain(found.get())).thenApply(Optional::of);
+  }
+
+  private static void write(Explanation explanation, JsonGenerator json) throws IOException {
+    write(explanation.own(), json);
+    json.writeArrayFieldStart("alternatives");
+    for (Alternative alternative : explanation.alternatives()) {
+      Entity entity = alternative.fit().entity();
+      json.writeStartObject();
+      write(alternative.fit(), json);
+      json.writeStringField("type", entity.type().label());
+      json.writeStringField("name", entity.name());
+      json.writeNumberField("size", entity.size());
+      json.writeObjectField("attrs", entity.attrs());
+      json.writeStringField("mention", alternative.mention());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void write(Fit fit, JsonGenerator json) throws IOException {
+    json.writeStringField("entity", fit.entity().id());
+    json.writeNumberField("gain", fit.gain());
+    json.writeObjectField(
+        "terms",
+        fit.terms().entrySet().stream()
+            .map(term -> new Term(term.getKey(), term.getValue()))
+            .toList());
+  }
+}

@@ -1,0 +1,42 @@
+package coref.server.gateway;
+
+import coref.server.Pool;
+import coref.store.Blobs;
+import coref.store.Manifest;
+import coref.store.answers.Scorer;
+import coref.store.epoch.StoredModels;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the questions that need the model. A giant's summary takes time and memory to unpack, so
+ * they wait in a line of their own, and give way to the other queries.
+ */
+final class Scorers implements AutoCloseable {
+  private static final int AT_ONCE = 4;
+
+  private final Blobs blobs;
+  private final Queries queries;
+  private final Turns turns = new Turns(AT_ONCE);
+  private final Pool pool = Pool.yielding("scorer", Math.min(Pool.CORES, AT_ONCE));
+
+  Scorers(Blobs blobs, Queries queries) {
+    this.blobs = blobs;
+    this.queries = queries;
+  }
+
+  /** The snapshot has to have a model, which it does once it has a mention. */
+  <T> CompletableFuture<T> with(Manifest snapshot, Function<Scorer, CompletableFuture<T>> work) {
+    String address = snapshot.resolution().model().address();
+    return turns.take(
+        () ->
+            pool.call(() -> StoredModels.load(blobs, address))
+                .thenApply(model -> queries.reader(snapshot).scorer(model, pool::execute))
+                .thenCompose(work));
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,77 @@
+package coref.store.answers;
+
+import coref.inference.decisions.Docket;
+import coref.inference.decisions.Verdict;
+import coref.inference.decisions.Verdict.Status;
+import coref.inference.rows.Ids;
+import coref.model.Decision;
+import coref.store.answers.SnapshotReader.Chunk;
+import coref.store.answers.VerdictsFrom.Wanted;
+import coref.store.export.DecisionJson;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads one snapshot's decisions. */
+public final class DecisionReader {
+  /** What a cursor of decisions lists. No entity has this id. */
+  private static final long LISTING = -2;
+
+  private static final int LINES = 256;
+
+  private final Asker asker;
+
+  DecisionReader(Asker asker) {
+    this.asker = asker;
+  }
+
+  /** What has become of the decision, if it was ever made. */
+  public CompletableFuture<Optional<Verdict>> verdict(Decision decision) {
+    Wanted wanted = new Wanted(decision.mentions(), null, Slice.ALL);
+    return asker
+        .ask(new VerdictsFrom(Docket.HOME, wanted, Decision.Kind.values().length))
+        .thenApply(
+            found ->
+                found.verdicts().stream().filter(one -> one.decision().equals(decision)).findAny());
+  }
+
+  /**
+   * The newest first. A page may be short, or empty, before the last.
+   *
+   * @param mention or null for any, as is {@code status}
+   */
+  public CompletableFuture<Page<Verdict>> page(
+      String mention, Status status, int limit, Cursor cursor) {
+    if (cursor != null && (cursor.listing() != LISTING || cursor.position() > Docket.END)) {
+      throw Cursor.refused();
+    }
+    Wanted wanted = new Wanted(mention == null ? List.of() : List.of(mention), status, Slice.ALL);
+    return asker
+        .ask(new VerdictsFrom(cursor == null ? Docket.HOME : cursor.position(), wanted, limit))
+        .thenApply(
+            found ->
+                new Page<>(
+                    found.verdicts(),
+                    found.next() == Ids.NONE
+                        ? null
+                        : new Cursor(asker.epoch(), LISTING, found.next())));
+  }
+
+  /**
+   * Some of the decisions on a slice's mentions, as NDJSON.
+   *
+   * @param rest {@link Slice#ALL} at first, and then what the chunk before has left
+   */
+  public CompletableFuture<Chunk> lines(Slice mentions, Slice rest) {
+    return asker
+        .ask(new VerdictsFrom(rest.first(), new Wanted(List.of(), null, mentions), LINES))
+        .thenApply(
+            found -> {
+              ByteArrayOutputStream lines = new ByteArrayOutputStream();
+              found.verdicts().forEach(verdict -> lines.writeBytes(DecisionJson.toLine(verdict)));
+              Slice left = found.next() == Ids.NONE ? null : new Slice(found.next(), Docket.END);
+              return new Chunk(lines.toByteArray(), left);
+            });
+  }
+}

@@ -1,0 +1,112 @@
+package coref.store.answers;
+
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import coref.store.answers.EntityChange.Kind;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes down the entities that an epoch created, merged and split, at their home shard. It rides
+ * on the directory's stages, and takes about seven bytes an entity, so it is kept for good.
+ *
+ * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
+ * epoch, the kind and the row's number.
+ */
+final class History {
+  static final Table TABLE = new Table(40, "history", Table.Kind.PACKED);
+
+  static final int ROW_BITS = 16;
+  static final int ROW_CHANGES = 512;
+
+  private static final int FLOWS = 40;
+
+  private final Shard shard;
+  private final Flows flows = new Flows();
+  private final long epoch;
+  private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
+
+  /** How many mentions went from which entity to which. */
+  static final class Flows {
+    private final Long2ObjectMap<Long2LongMap> bySource = new Long2ObjectOpenHashMap<>();
+
+    void add(long from, long to) {
+      add(from, to, 1);
+    }
+
+    private void add(long from, long to, long mentions) {
+      if (from != to) {
+        bySource
+            .computeIfAbsent(from, (long absent) -> new Long2LongRBTreeMap())
+            .mergeLong(to, mentions, Long::sum);
+      }
+    }
+
+    /** Tells the homes of the entities that they left. */
+    void send(Mail mail) {
+      bySource.forEach(
+          (from, targets) ->
+              targets.forEach(
+                  (to, mentions) ->
+                      mail.send(FLOWS, from).fixed64(from).fixed64(to).varint(mentions)));
+    }
+
+    private List<EntityChange.Share> from(long entity) {
+      return bySource.get(entity).long2LongEntrySet().stream()
+          .map(flow -> new EntityChange.Share(flow.getLongKey(), flow.getLongValue()))
+          .sorted(Comparator.comparingLong(share -> -share.mentions()))
+          .toList();
+    }
+  }
+
+  History(Shard shard, Mail mail, long epoch) {
+    this.shard = shard;
+    this.epoch = epoch;
+    mail.receive(FLOWS, in -> flows.add(in.fixed64(), in.fixed64(), in.varint()));
+  }
+
+  static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
+    return sharding.firstKey(shard) + ((epoch << 2 | kind.code()) << ROW_BITS) + row;
+  }
+
+  /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
+  void note(long entity, long before, long now) {
+    if (before == 0) {
+      add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
+    } else if (flows.bySource.containsKey(entity)) {
+      List<EntityChange.Share> into = flows.from(entity);
+      long left = into.stream().mapToLong(EntityChange.Share::mentions).sum();
+      add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, into));
+    }
+  }
+
+  private void add(EntityChange change) {
+    changes.computeIfAbsent(change.kind(), kind -> new ArrayList<>()).add(change);
+  }
+
+  void save() {
+    changes.forEach(this::save);
+  }
+
+  private void save(Kind kind, List<EntityChange> all) {
+    long key = keyOf(shard.sharding(), shard.index(), epoch, kind, 0);
+    while (shard.get(TABLE, key) != null) {
+      key++; // An earlier pass over the same cut wrote it.
+    }
+    for (int from = 0; from < all.size(); from += ROW_CHANGES) {
+      ByteWriter row = new ByteWriter();
+      all.subList(from, Math.min(all.size(), from + ROW_CHANGES)).forEach(one -> one.writeTo(row));
+      shard.put(TABLE, key++, row.toBytes());
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package coref.store.answers;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.rounds.Holders;
+import coref.inference.rows.Ids;
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.store.answers.SnapshotReader.Resolved;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Scores a mention against a snapshot's entities, from the summaries and the key index that the
+ * search itself uses. So the figures are exact, and no other mention is read.
+ */
+public final class Scorer {
+  private static final int CANDIDATES = 10;
+  private static final int ALTERNATIVES = 5;
+  private static final int MOST_KEYS = 64;
+
+  /** What a mention gains by being in an entity, and not alone, by the model's terms. */
+  public record Fit(Entity entity, Map<String, Long> terms) {
+    public long gain() {
+      return terms.values().stream().mapToLong(term -> term).sum();
+    }
+  }
+
+  /** An entity that a mention did not join, and the id of one of that entity's mentions. */
+  public record Alternative(Fit fit, String mention) {}
+
+  /** The nearest alternative comes first. */
+  public record Explanation(Fit own, List<Alternative> alternatives) {}
+
+  private final Asker asker;
+  private final Model model;
+  private final Executor executor;
+
+  Scorer(Asker asker, Model model, Executor executor) {
+    this.asker = asker;
+    this.model = model;
+    this.executor = executor;
+  }
+
+  public CompletableFuture<Explanation> explain(Resolved resolved) {
+    return asker
+        .ask(new TiesOf(resolved.mention().id()))
+        .thenApplyAsync(ties -> model.summarize(resolved.mention()).tie(ties), executor)
+        .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
+        .thenCompose(fits -> withMentions(fits, resolved.entity()));
+  }
+
+  /**
+   * How a mention that is in no entity would fit these entities and its nearest, the best first.
+   */
+  public CompletableFuture<List<Fit>> fits(Mention mention, List<String> entities) {
+    return CompletableFuture.supplyAsync(() -> model.summarize(mention), executor)
+        .thenCompose(lone -> fits(lone, mention.type(), entities, null));
+  }
+
+  /** {@code own} is the entity that holds the mention, or null. */
+  private CompletableFuture<List<Fit>> fits(
+      Summary lone, Mention.Type type, List<String> entities, String own) {
+    return nearest(lone)
+        .thenCompose(
+            nearest ->
+                asker.askAll(
+                    Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream())
+                        .flatMap(ids -> ids)
+                        .distinct()
+                        .map(id -> new SumOf(Ids.parse(id)))
+                        .toList()))
+        .thenApplyAsync(
+            sums ->
+                sums.stream()
+                    .flatMap(Optional::stream)
+                    .filter(sum -> sum.entity().type() == type)
+                    .map(sum -> fit(lone, sum, sum.entity().id().equals(own)))
+                    .sorted(Comparator.comparingLong(Fit::gain).reversed())
+                    .toList(),
+            executor);
+  }
+
+  /** As in the search, every shared key is a vote, and a rare key a strong one. */
+  private CompletableFuture<List<String>> nearest(Summary lone) {
+    long[] keys = Part.arrival(0, lone).keys();
+    return asker
+        .askAll(Arrays.stream(keys).limit(MOST_KEYS).mapToObj(HoldersOf::new).toList())
+        .thenApply(
+            blocks -> {
+              Map<Long, Double> votes = new LinkedHashMap<>();
+              for (Holders holders : blocks) {
+                for (long entity : holders.listed()) {
+                  votes.merge(entity, 1 / Math.sqrt((double) holders.count()), Double::sum);
+                }
+              }
+              return votes.keySet().stream()
+                  .sorted(Comparator.comparingDouble(entity -> -votes.get(entity)))
+                  .limit(CANDIDATES)
+                  .map(Ids::format)
+                  .toList();
+            });
+  }
+
+  /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
+  private Fit fit(Summary lone, SumOf.Answer sum, boolean holdsIt) {
+    Summary entity = sum.summary(model);
+    if (holdsIt) {
+      entity.remove(lone);
+    }
+    Map<String, Long> without = entity.terms();
+    entity.add(lone);
+    Map<String, Long> terms = new LinkedHashMap<>(entity.terms());
+    terms.replaceAll((name, with) -> with - without.get(name));
+    return new Fit(sum.entity(), terms);
+  }
+
+  private CompletableFuture<Explanation> withMentions(List<Fit> fits, String own) {
+    List<Fit> others = new ArrayList<>(fits);
+    Fit held = fits.stream().filter(fit -> fit.entity().id().equals(own)).findAny().orElseThrow();
+    others.remove(held);
+    List<CompletableFuture<Alternative>> alternatives =
+        others.stream().limit(ALTERNATIVES).map(this::withMention).toList();
+    return CompletableFuture.allOf(alternatives.toArray(CompletableFuture[]::new))
+        .thenApply(
+            done ->
+                new Explanation(held, alternatives.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<Alternative> withMention(Fit fit) {
+    return new EntityPage(asker, 1, null)
+        .read(Ids.parse(fit.entity().id()))
+        .thenApply(page -> new Alternative(fit, page.orElseThrow().mentions().items().get(0).id()));
+  }
+}
