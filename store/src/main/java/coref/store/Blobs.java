@@ -42,4 +42,11 @@ public interface Blobs {
 
   /** Does nothing if the blob is gone already. */
   void delete(long id) throws IOException;
+
+  /** The same for many. An epoch of a large cluster replaces thousands. */
+  default void deleteAll(List<Long> ids) throws IOException {
+    for (long id : ids) {
+      delete(id);
+    }
+  }
 }

@@ -1,9 +1,11 @@
 package coref.cluster.bookkeeper;
 
+import static coref.cluster.bookkeeper.LedgerFolders.ROOT;
 import static coref.cluster.node.NodeConfig.COPIES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
@@ -49,10 +51,10 @@ public final class Ledgers implements AutoCloseable {
     void accept(byte[] entry) throws IOException;
   }
 
-  /** Flat, so that one request lists all ledgers. The host is unused: we supply the session. */
-  static final String METADATA_URI = "zk+flat://unused/ledgers";
+  /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
+  static final String METADATA_URI = "zk+null://unused" + ROOT;
 
-  private static final String ROOT = "/ledgers";
+  private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int READ_AT_ONCE = 8;
@@ -90,6 +92,7 @@ public final class Ledgers implements AutoCloseable {
                     Census.REFILLING)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
+            createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
             return new Ledgers(zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());
           });
     } catch (IOException | RuntimeException e) {
@@ -149,7 +152,7 @@ public final class Ledgers implements AutoCloseable {
 
   /** Opens a ledger that the caller knows to be there, though this session's voter may lag. */
   public ReadHandle open(long id) throws IOException {
-    sync();
+    LedgerFolders.sync(zooKeeper);
     return await(
         client
             .newOpenLedgerOp()
@@ -174,20 +177,25 @@ public final class Ledgers implements AutoCloseable {
   }
 
   public List<Long> list() throws IOException {
-    sync();
-    return ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
-        .filter(name -> name.matches("L\\d+"))
-        .map(name -> Long.parseLong(name.substring(1)))
-        .toList();
+    return LedgerFolders.listAll(zooKeeper);
   }
 
-  /** Does nothing if the ledger is gone already. */
-  public void delete(long id) throws IOException {
-    try {
-      await(client.newDeleteLedgerOp().withLedgerId(id).execute());
-    } catch (IOException e) {
-      if (!isNoSuchLedger(e)) {
-        throw e;
+  public List<Long> listStreams() throws IOException {
+    return LedgerFolders.list(zooKeeper, List.of(LedgerIds.STREAMS));
+  }
+
+  /** Passes over those that are gone already. */
+  public void delete(List<Long> ids) throws IOException {
+    for (List<Long> some : Lists.partition(ids, DELETE_AT_ONCE)) {
+      for (var deleted :
+          some.stream().map(id -> client.newDeleteLedgerOp().withLedgerId(id).execute()).toList()) {
+        try {
+          await(deleted);
+        } catch (IOException e) {
+          if (!isNoSuchLedger(e)) {
+            throw e;
+          }
+        }
       }
     }
   }
@@ -223,12 +231,6 @@ public final class Ledgers implements AutoCloseable {
   static boolean isNoSuchLedger(IOException failure) {
     return failure.getCause() instanceof BKException cause
         && cause.getCode() == BKException.Code.NoSuchLedgerExistsOnMetadataServerException;
-  }
-
-  private void sync() throws IOException {
-    CompletableFuture<Integer> synced = new CompletableFuture<>();
-    zooKeeper.sync(ROOT, (code, path, context) -> synced.complete(code), null);
-    await(synced);
   }
 
   public Streams streams() {

@@ -39,6 +39,10 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
 
   /** The ledgers that it has any entry of. */
   List<Long> ledgers() throws IOException {
+    return ledgersIn(storage);
+  }
+
+  private static List<Long> ledgersIn(BookieStorage storage) throws IOException {
     List<Long> ids = new ArrayList<>();
     storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ids::add);
     return ids;
@@ -68,8 +72,9 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
           BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
+          var folders = new LedgerFolders(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
           storage.initialize(
-              settings, ledgers.client().getLedgerManager(), dirs, dirs, NO_STATS, allocator);
+              settings, folders, dirs, dirs, NO_STATS, allocator);
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           BookieImpl bookie =
               new BookieImpl(

@@ -42,6 +42,7 @@ final class Refill {
   /** Those of the unchecked whose entries are to be read, and not only looked up. */
   private final Set<Long> doubted = new HashSet<>();
 
+  private boolean listedAll;
   private boolean failed;
   private boolean cachesDamage;
 
@@ -52,7 +53,10 @@ final class Refill {
 
   /** With {@code scrub}, each entry is read and its digest checked, not only looked up. */
   void checkAllAgain(boolean scrub) throws IOException {
-    unchecked.addAll(ledgers.list());
+    // Only while it was not running can a bookie have lost every trace of a shard.
+    unchecked.addAll(
+        listedAll ? LedgerFolders.listBeside(ledgers.zooKeeper(), bookie.ledgers()) : ledgers.list());
+    listedAll = true;
     if (scrub) {
       doubted.addAll(unchecked);
     }

@@ -26,6 +26,7 @@ public final class ClusterStorage implements Storage {
   private final LazyLedgers ledgers;
   private final LatestEpoch latest;
   private final LedgerLog log;
+  private final Shortfall shortfall = new Shortfall();
   private final Optional<String> leaderZnode;
 
   private ClusterStorage(
@@ -79,7 +80,7 @@ public final class ClusterStorage implements Storage {
     return new ZooKeeperPointer(curator, latest, leaderZnode);
   }
 
-  /** Reads every ledger's metadata and asks every voter: not for a hot path. */
+  /** May read every ledger's metadata, and asks every voter: not for a hot path. */
   public StorageHealth health() throws IOException {
     Census census = new Census(ledgers.get());
     Ensemble ensemble = Ensemble.known(node);
@@ -104,7 +105,7 @@ public final class ClusterStorage implements Storage {
             .map(Address::toString)
             .sorted()
             .toList(),
-        census.shortOfCopies(up),
+        shortfall.count(census, up),
         census.refilling(up).stream().map(Address::toString).sorted().toList());
   }
 

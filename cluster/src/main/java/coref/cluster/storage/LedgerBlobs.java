@@ -50,19 +50,19 @@ final class LedgerBlobs implements Blobs {
 
   @Override
   public long put(Path file, long epoch) throws IOException {
-    return put(file, epoch, Map.of());
+    return put(file, epoch, 0, Map.of());
   }
 
   @Override
   public long put(Path file, long epoch, int shard) throws IOException {
-    return put(file, epoch, Ensembles.forShard(shard));
+    return put(file, epoch, shard, Ensembles.forShard(shard));
   }
 
-  private long put(Path file, long epoch, Map<String, byte[]> metadata) throws IOException {
+  private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata) throws IOException {
     IOException failure = null;
     for (int window : WINDOWS) {
       try {
-        return write(file, LedgerIds.newBlob(epoch), metadata, window);
+        return write(file, LedgerIds.newBlob(epoch, shard), metadata, window);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -130,6 +130,11 @@ final class LedgerBlobs implements Blobs {
 
   @Override
   public void delete(long id) throws IOException {
-    ledgers.get().delete(id);
+    deleteAll(List.of(id));
+  }
+
+  @Override
+  public void deleteAll(List<Long> ids) throws IOException {
+    ledgers.get().delete(ids);
   }
 }

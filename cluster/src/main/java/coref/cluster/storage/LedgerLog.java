@@ -1,6 +1,5 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams;
 import coref.cluster.bookkeeper.Streams.Stream;
@@ -83,20 +82,17 @@ final class LedgerLog implements IngestLog {
   public synchronized void trim(Cut published) throws IOException {
     Streams streams = ledgers.get().streams();
     // Ledgers are listed before znodes, the reverse of the order in which they are made.
-    Set<Long> orphans = new HashSet<>(ledgers.get().list());
-    orphans.removeIf(id -> !LedgerIds.isStream(id));
+    Set<Long> orphans = new HashSet<>(ledgers.get().listStreams());
     List<Stream> all = streams.all();
     all.forEach(stream -> orphans.remove(stream.id()));
-    for (long orphan : orphans) {
-      ledgers.get().delete(orphan);
-    }
+    ledgers.get().delete(List.copyOf(orphans));
     List<Stream> covered = all.stream().filter(s -> covers(published, s)).toList();
     Set<Stream> abandoned = idle.tooLong(covered);
     for (Stream stream : covered) {
       if (stream.sealed() || abandoned.contains(stream)) {
         Optional<Stream> sealed = streams.seal(stream.id()).filter(s -> covers(published, s));
         if (sealed.isPresent()) {
-          ledgers.get().delete(stream.id());
+          ledgers.get().delete(List.of(stream.id()));
           streams.delete(sealed.get());
         }
       }

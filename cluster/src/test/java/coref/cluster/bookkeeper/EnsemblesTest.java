@@ -53,6 +53,15 @@ class EnsemblesTest {
   }
 
   @Test
+  void theThirdCopiesOfAShardAreSpreadOverItsNeighboursAlone() throws BKException {
+    Set<BookieId> thirds = new HashSet<>();
+    for (int i = 0; i < 200; i++) {
+      thirds.add(ensemble(Set.of()).get(2));
+    }
+    assertThat(thirds).containsExactlyInAnyOrder(bookies.get(6), bookies.get(7), bookies.get(0));
+  }
+
+  @Test
   void aServerThatIsDownOrSlowIsPassedOver() throws BKException {
     ensembles.onClusterChanged(Set.copyOf(bookies.subList(0, 5)), Set.of());
     assertThat(ensemble(Set.of(bookies.get(4)))).hasSize(3).isSubsetOf(bookies.subList(0, 4));

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,11 +140,11 @@ final class Collector implements AutoCloseable {
     List<Blobs.Listed> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
-    for (Blobs.Listed blob : listed) {
-      if (blob.epoch() > published) {
-        storage.blobs().delete(blob.id());
-      }
-    }
+    delete(listed, blob -> blob.epoch() > published);
+  }
+
+  private void delete(List<Blobs.Listed> listed, Predicate<Blobs.Listed> garbage) throws IOException {
+    storage.blobs().deleteAll(listed.stream().filter(garbage).map(Blobs.Listed::id).toList());
   }
 
   /** The newest epoch that has been published for so long, or 0. */
@@ -175,11 +176,7 @@ final class Collector implements AutoCloseable {
   }
 
   private void deleteBlobs(Manifest latest) throws IOException {
-    for (Blobs.Listed blob : storage.blobs().list()) {
-      if (blob.epoch() <= latest.epoch() && !named.contains(blob.id())) {
-        storage.blobs().delete(blob.id());
-      }
-    }
+    delete(storage.blobs().list(), blob -> blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
   }
 
   @Override

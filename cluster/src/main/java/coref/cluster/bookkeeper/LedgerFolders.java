@@ -1,0 +1,155 @@
+package coref.cluster.bookkeeper;
+
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.conf.AbstractConfiguration;
+import org.apache.bookkeeper.meta.AbstractZkLedgerManager;
+import org.apache.bookkeeper.meta.FlatLedgerManagerFactory;
+import org.apache.bookkeeper.meta.LedgerLayout;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
+import org.apache.zookeeper.AsyncCallback.VoidCallback;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Where ledgers' metadata lies in ZooKeeper: at {@code /ledgers/F<folder>/<id>}, with a shard's
+ * blobs in one {@linkplain LedgerIds#folderOf folder}.
+ *
+ * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In BookKeeper's
+ * layouts it lists all of the cluster's. Here it lists only the folders that it has ledgers of, and
+ * {@link Ensembles} keeps those few.
+ */
+public final class LedgerFolders extends AbstractZkLedgerManager {
+  static final String ROOT = "/ledgers";
+
+  private static final String FOLDER = "F";
+
+  /** BookKeeper's clients find this class by its name, which the cluster's layout holds. */
+  @SuppressWarnings("deprecation") // Only the flat layout is, and that is what we replace.
+  public static final class Factory extends FlatLedgerManagerFactory {
+    @Override
+    public LedgerManager newLedgerManager() {
+      return new LedgerFolders(Ledgers.settings(), zk, () -> listAll(zk));
+    }
+  }
+
+  private final Callable<List<Long>> ofInterest;
+
+  /** Lists, for BookKeeper, the folders of the ledgers that are of interest at the time. */
+  LedgerFolders(
+      AbstractConfiguration<?> settings, ZooKeeper zooKeeper, Callable<List<Long>> ofInterest) {
+    super(settings, zooKeeper);
+    this.ofInterest = ofInterest;
+  }
+
+  /** What makes BookKeeper's clients use this class. */
+  static byte[] layout() throws IOException {
+    return new LedgerLayout(Factory.class.getName(), new Factory().getCurrentVersion()).serialize();
+  }
+
+  static List<Long> listAll(ZooKeeper zooKeeper) throws IOException {
+    sync(zooKeeper);
+    return list(
+        zooKeeper,
+        ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
+            .filter(name -> name.startsWith(FOLDER))
+            .map(name -> Integer.valueOf(name.substring(FOLDER.length())))
+            .toList());
+  }
+
+  /** The ledgers that share a folder with any of these. */
+  static List<Long> listBeside(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+    return list(zooKeeper, ids.stream().map(LedgerIds::folderOf).distinct().toList());
+  }
+
+  static List<Long> list(ZooKeeper zooKeeper, Collection<Integer> folders) throws IOException {
+    sync(zooKeeper);
+    List<Long> ids = new ArrayList<>();
+    for (var names : folders.stream().map(folder -> namesIn(zooKeeper, folder)).toList()) {
+      Ledgers.await(names).forEach(name -> ids.add(Long.parseLong(name)));
+    }
+    return ids;
+  }
+
+  private static CompletableFuture<List<String>> namesIn(ZooKeeper zooKeeper, int folder) {
+    CompletableFuture<List<String>> result = new CompletableFuture<>();
+    zooKeeper.getChildren(
+        pathOf(folder),
+        false,
+        (int code, String path, Object context, List<String> names) -> {
+          switch (Code.get(code)) {
+            case OK -> result.complete(names);
+            case NONODE -> result.complete(List.of());
+            default -> result.completeExceptionally(KeeperException.create(Code.get(code), path));
+          }
+        },
+        null);
+    return result;
+  }
+
+  /** Brings this session's voter up to date. A bookie deletes what a listing leaves out. */
+  static void sync(ZooKeeper zooKeeper) throws IOException {
+    CompletableFuture<Code> synced = new CompletableFuture<>();
+    zooKeeper.sync(ROOT, (code, path, context) -> synced.complete(Code.get(code)), null);
+    Code outcome = Ledgers.await(synced);
+    if (outcome != Code.OK) {
+      throw new IOException("ZooKeeper: " + outcome, KeeperException.create(outcome));
+    }
+  }
+
+  private static String pathOf(int folder) {
+    return ROOT + "/" + FOLDER + folder;
+  }
+
+  @Override
+  public String getLedgerPath(long id) {
+    return pathOf(LedgerIds.folderOf(id)) + "/" + id;
+  }
+
+  @Override
+  protected long getLedgerId(String path) {
+    return Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
+  }
+
+  @Override
+  protected String getLedgerParentNodeRegex() {
+    return FOLDER + "\\d+";
+  }
+
+  /** All in one range, since the folders' ids are interleaved. */
+  @Override
+  public LedgerRangeIterator getLedgerRanges(long timeoutMillis) {
+    return new LedgerRangeIterator() {
+      private List<Long> left;
+
+      @Override
+      public boolean hasNext() throws IOException {
+        if (left == null) {
+          left = listBeside(zk, ZooKeepers.call(ofInterest));
+        }
+        return !left.isEmpty();
+      }
+
+      @Override
+      public LedgerRange next() {
+        LedgerRange range = new LedgerRange(new HashSet<>(left));
+        left = List.of();
+        return range;
+      }
+    };
+  }
+
+  @Override
+  public void asyncProcessLedgers(
+      Processor<Long> processor, VoidCallback done, Object context, int success, int failure) {
+    throw new UnsupportedOperationException("Only BookKeeper's auto-recovery needs this");
+  }
+}
