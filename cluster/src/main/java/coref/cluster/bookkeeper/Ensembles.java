@@ -17,8 +17,10 @@ import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Chooses a ledger's bookies. A shard's segment goes to the nodes that serve the shard, which then
- * read their bookie's copy: see {@link BlobFiles}. The third copy goes to one of the first server's few neighbours, so that a node has ledgers of few shards and writes to few bookies, however large the cluster is. Every other choice is BookKeeper's, at random.
- * That is only a preference: a node without the blob fetches it, at the cost of time and disk.
+ * read their bookie's copy: see {@link BlobFiles}. The third copy goes to one of the first server's
+ * few neighbours, so that a node has ledgers of few shards and writes to few bookies, however large
+ * the cluster is. Every other choice is BookKeeper's, at random. That is only a preference: a node
+ * without the blob fetches it, at the cost of time and disk.
  */
 public final class Ensembles extends RackawareEnsemblePlacementPolicy {
   private static final String SHARD = "shard";
@@ -81,7 +83,9 @@ public final class Ensembles extends RackawareEnsemblePlacementPolicy {
       return Stream.of();
     }
     List<BookieId> serving =
-        servers.apply(Integer.parseInt(new String(shard, UTF_8))).stream().map(LocalBookie::id).toList();
+        servers.apply(Integer.parseInt(new String(shard, UTF_8))).stream()
+            .map(LocalBookie::id)
+            .toList();
     return Stream.concat(serving.stream().filter(writable::contains), neighbours(serving).stream())
         .filter(bookie -> !excluded.contains(bookie));
   }

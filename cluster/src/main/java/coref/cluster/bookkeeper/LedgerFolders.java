@@ -23,9 +23,9 @@ import org.apache.zookeeper.ZooKeeper;
  * Where ledgers' metadata lies in ZooKeeper: at {@code /ledgers/F<folder>/<id>}, with a shard's
  * blobs in one {@linkplain LedgerIds#folderOf folder}.
  *
- * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In BookKeeper's
- * layouts it lists all of the cluster's. Here it lists only the folders that it has ledgers of, and
- * {@link Ensembles} keeps those few.
+ * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In
+ * BookKeeper's layouts it lists all of the cluster's. Here it lists only the folders that it has
+ * ledgers of, and {@link Ensembles} keeps those few.
  */
 public final class LedgerFolders extends AbstractZkLedgerManager {
   static final String ROOT = "/ledgers";

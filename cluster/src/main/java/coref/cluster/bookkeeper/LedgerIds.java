@@ -4,8 +4,8 @@ import java.security.SecureRandom;
 
 /**
  * A ledger's id says what it holds, so one listing tells every blob's epoch, and making an id takes
- * no request. A stream has bit 62 set. A blob has its epoch, then 10 bits of its shard, then 24 random bits. BookKeeper
- * refuses to create a ledger whose id is taken.
+ * no request. A stream has bit 62 set. A blob has its epoch, then 10 bits of its shard, then 24
+ * random bits. BookKeeper refuses to create a ledger whose id is taken.
  */
 public final class LedgerIds {
   private static final long STREAM = 1L << 62;
@@ -24,7 +24,8 @@ public final class LedgerIds {
   }
 
   public static long newBlob(long epoch, int shard) {
-    return (epoch << FOLDER_BITS | shard % STREAMS) << RANDOM_BITS | RANDOM.nextInt(1 << RANDOM_BITS);
+    return (epoch << FOLDER_BITS | shard % STREAMS) << RANDOM_BITS
+        | RANDOM.nextInt(1 << RANDOM_BITS);
   }
 
   public static boolean isStream(long id) {

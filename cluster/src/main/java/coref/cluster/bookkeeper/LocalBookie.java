@@ -73,8 +73,7 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
           BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
           var folders = new LedgerFolders(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
-          storage.initialize(
-              settings, folders, dirs, dirs, NO_STATS, allocator);
+          storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           BookieImpl bookie =
               new BookieImpl(

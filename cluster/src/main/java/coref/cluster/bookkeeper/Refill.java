@@ -55,7 +55,9 @@ final class Refill {
   void checkAllAgain(boolean scrub) throws IOException {
     // Only while it was not running can a bookie have lost every trace of a shard.
     unchecked.addAll(
-        listedAll ? LedgerFolders.listBeside(ledgers.zooKeeper(), bookie.ledgers()) : ledgers.list());
+        listedAll
+            ? LedgerFolders.listBeside(ledgers.zooKeeper(), bookie.ledgers())
+            : ledgers.list());
     listedAll = true;
     if (scrub) {
       doubted.addAll(unchecked);

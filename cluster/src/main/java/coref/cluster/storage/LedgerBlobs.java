@@ -58,7 +58,8 @@ final class LedgerBlobs implements Blobs {
     return put(file, epoch, shard, Ensembles.forShard(shard));
   }
 
-  private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata) throws IOException {
+  private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata)
+      throws IOException {
     IOException failure = null;
     for (int window : WINDOWS) {
       try {

@@ -8,8 +8,8 @@ import org.apache.bookkeeper.net.BookieId;
 
 /**
  * Counts the ledgers that are short of copies. That reads every ledger's metadata, which takes a
- * large cluster seconds, and operators' pages keep asking. So while the same bookies are up, a count
- * stands for a few times as long as it took.
+ * large cluster seconds, and operators' pages keep asking. So while the same bookies are up, a
+ * count stands for a few times as long as it took.
  */
 final class Shortfall {
   private static final int REST = 5;

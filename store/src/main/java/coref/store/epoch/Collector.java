@@ -143,7 +143,8 @@ final class Collector implements AutoCloseable {
     delete(listed, blob -> blob.epoch() > published);
   }
 
-  private void delete(List<Blobs.Listed> listed, Predicate<Blobs.Listed> garbage) throws IOException {
+  private void delete(List<Blobs.Listed> listed, Predicate<Blobs.Listed> garbage)
+      throws IOException {
     storage.blobs().deleteAll(listed.stream().filter(garbage).map(Blobs.Listed::id).toList());
   }
 
@@ -176,7 +177,9 @@ final class Collector implements AutoCloseable {
   }
 
   private void deleteBlobs(Manifest latest) throws IOException {
-    delete(storage.blobs().list(), blob -> blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
+    delete(
+        storage.blobs().list(),
+        blob -> blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
   }
 
   @Override
