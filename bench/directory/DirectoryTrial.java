@@ -11,6 +11,7 @@ import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
@@ -81,7 +82,9 @@ public final class DirectoryTrial {
       workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
-      Directory.update(workers, Resolution.EMPTY, 1);
+      Pipeline pipeline = new Pipeline(workers);
+      Directory.update(pipeline, Resolution.EMPTY, 1);
+      pipeline.flush();
       System.out.printf("day %d: %.1f us of CPU a mention;", day, (cpuNanos() - start) / 1e3 / (to - from));
       for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {
         System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));

@@ -30,10 +30,11 @@ final class LedgerBlobs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobs.class);
 
   /**
-   * Entries in flight, for each attempt. With more, a busy bookie misses its deadline and is taken
-   * for dead. A failure may mean a slow disk, so the next attempt asks for less.
+   * Entries in flight, for each attempt; a task stores three blobs at a time. With more, a busy
+   * bookie misses its deadline and is taken for dead. A failure may mean a slow disk, so the next
+   * attempt asks for less.
    */
-  private static final int[] WINDOWS = {8, 2, 1};
+  private static final int[] WINDOWS = {3, 2, 1};
 
   private final NodeConfig node;
   private final LazyLedgers ledgers;

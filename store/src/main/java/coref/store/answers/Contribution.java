@@ -3,30 +3,37 @@ package coref.store.answers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
+import coref.store.answers.Profile.Spelling;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * What one mention adds to its entity's profile on joining, or takes away on leaving.
- *
- * @param amount 1 or -1
+ * What mentions add to an entity's profile by joining it, less what others take away by leaving.
+ * Its size follows their distinct spellings and values, not their number.
  */
-record Contribution(
-    int amount, Mention.Type type, String spelling, long[] terms, List<Trait> traits) {
-
+record Contribution(Object2IntMap<Spelling> spellings, Long2IntMap terms, List<Trait> traits) {
   /** A longer name is shown and found by its beginning. */
   static final int MAX_SPELLING = 300;
 
-  static Contribution joining(Mention mention) {
-    return of(1, mention, Trait.of(mention.attrs()));
+  Contribution() {
+    this(new Object2IntLinkedOpenHashMap<>(1), new Long2IntOpenHashMap(12), new ArrayList<>());
   }
 
-  static Contribution leaving(Mention mention) {
-    return of(-1, mention, List.of());
-  }
-
-  private static Contribution of(int amount, Mention mention, List<Trait> traits) {
-    return new Contribution(
-        amount, mention.type(), shorten(mention.name()), Terms.of(mention.attrs()), traits);
+  /** The amount is 1 for a mention that joins, and -1 for one that leaves. */
+  Contribution add(Mention mention, int amount) {
+    spellings.mergeInt(new Spelling(mention.type(), shorten(mention.name())), amount, Integer::sum);
+    for (long term : Terms.of(mention.attrs())) {
+      terms.mergeInt(term, amount, Integer::sum);
+    }
+    if (amount > 0) {
+      Trait.of(mention.attrs()).forEach(trait -> trait.compete(traits, terms::get));
+    }
+    return this;
   }
 
   static String shorten(String name) {
@@ -37,25 +44,34 @@ record Contribution(
     return name.substring(0, insidePair ? MAX_SPELLING - 1 : MAX_SPELLING);
   }
 
-  byte[] toBytes() {
-    ByteWriter out = new ByteWriter().signed(amount).varint(TypeBit.of(type)).string(spelling);
-    out.varint(terms.length);
-    for (long term : terms) {
-      out.varint(term);
+  void writeTo(ByteWriter out) {
+    out.varint(spellings.size());
+    spellings.forEach(
+        (spelling, amount) ->
+            out.signed((long) amount << 1 | TypeBit.of(spelling.type())).string(spelling.text()));
+    long[] sorted = terms.keySet().toLongArray();
+    Arrays.sort(sorted);
+    out.varint(sorted.length);
+    long before = 0;
+    for (long term : sorted) {
+      out.varint(term - before).signed(terms.get(term));
+      before = term;
     }
     Trait.write(traits, out);
-    return out.toBytes();
   }
 
-  static Contribution fromBytes(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    int amount = (int) in.signed();
-    Mention.Type type = TypeBit.in(in.count());
-    String spelling = in.string();
-    long[] terms = new long[in.count()];
-    for (int i = 0; i < terms.length; i++) {
-      terms[i] = in.varint();
+  static Contribution readFrom(ByteReader in) {
+    Contribution read = new Contribution();
+    for (int left = in.count(); left > 0; left--) {
+      long amount = in.signed();
+      read.spellings.put(new Spelling(TypeBit.in(amount), in.string()), (int) (amount >> 1));
     }
-    return new Contribution(amount, type, spelling, terms, Trait.read(in));
+    long term = 0;
+    for (int left = in.count(); left > 0; left--) {
+      term += in.varint();
+      read.terms.put(term, (int) in.signed());
+    }
+    read.traits.addAll(Trait.read(in));
+    return read;
   }
 }

@@ -23,24 +23,26 @@ record Describe(long epoch) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     History history = new History(shard, mail, epoch);
-    Inbox.byKey(
-        mail,
+    mail.byKey(
         Report.CONTRIBUTIONS,
+        Contribution::readFrom,
         (entity, messages) -> update(shard, mail, entity, messages, history));
     history.save();
   }
 
   private static void update(
-      Shard shard, Mail mail, long entity, List<byte[]> messages, History history) {
+      Shard shard, Mail mail, long entity, List<Contribution> messages, History history) {
     Profile profile = new Profile(shard, entity);
     long oldSize = profile.size();
     int oldTier = profile.tier();
     byte[] oldDigest = profile.digest();
     Map<Spelling, Boolean> had = new LinkedHashMap<>();
-    for (byte[] message : messages) {
-      Contribution mention = Contribution.fromBytes(message);
-      had.computeIfAbsent(new Spelling(mention.type(), mention.spelling()), profile::has);
-      profile.add(mention);
+    for (Contribution mentions : messages) {
+      mentions
+          .spellings()
+          .keySet()
+          .forEach(spelling -> had.computeIfAbsent(spelling, profile::has));
+      profile.add(mentions);
     }
     profile.save(shard, had.keySet());
     history.note(entity, oldSize, profile.size());
@@ -64,13 +66,13 @@ record Describe(long epoch) implements Stage {
   private static void send(Mail mail, Spelling spelling, Posting posting) {
     Name name = Name.of(spelling.text());
     long list = name.key(spelling.type());
-    mail.send(POSTINGS, list).fixed64(list).bytes(posting.toBytes());
+    posting.writeTo(mail.post(POSTINGS, list));
     if (posting.uses() != 0) {
       Lexicon.entries(
           name,
           spelling.type(),
           posting.uses(),
-          (key, entry) -> entry.writeTo(mail.send(ENTRIES, key).fixed64(key)));
+          (key, entry) -> entry.writeTo(mail.post(ENTRIES, key)));
     }
   }
 }

@@ -1,7 +1,7 @@
 package coref.store.answers;
 
 import coref.inference.rows.Resolution;
-import coref.inference.stage.Workers;
+import coref.inference.stage.Pipeline;
 
 /**
  * Keeps the three tables that queries need in step with the assignment: each entity's {@link
@@ -13,12 +13,12 @@ public final class Directory {
 
   /**
    * Takes up the epoch's changes, and adds them to the {@link History}. Call it after the search,
-   * with the resolution that it gave.
+   * with the resolution that it gave. The last stage is left deferred.
    */
-  public static void update(Workers workers, Resolution resolution, long epoch) {
+  public static void update(Pipeline workers, Resolution resolution, long epoch) {
     if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
       workers.run(new Describe(epoch));
-      workers.run(new Index());
+      workers.defer(new Index());
     }
   }
 }

@@ -9,15 +9,17 @@ import coref.inference.stage.Tally;
 record Index() implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Inbox.byKey(
-        mail,
+    mail.byKey(
         Describe.POSTINGS,
-        (name, messages) -> {
+        Posting::readFrom,
+        (name, postings) -> {
           Namesakes namesakes = new Namesakes(shard, name);
-          messages.forEach(message -> Posting.fromBytes(message).applyTo(namesakes));
+          postings.forEach(posting -> posting.applyTo(namesakes));
           namesakes.save(shard);
         });
-    mail.receive(
-        Describe.ENTRIES, in -> Lexicon.add(shard, in.fixed64(), Lexicon.Entry.readFrom(in)));
+    mail.byKey(
+        Describe.ENTRIES,
+        Lexicon.Entry::readFrom,
+        (key, entries) -> entries.forEach(entry -> Lexicon.add(shard, key, entry)));
   }
 }

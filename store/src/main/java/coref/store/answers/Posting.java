@@ -28,12 +28,11 @@ record Posting(long entity, int from, int to, byte[] digest) {
     }
   }
 
-  byte[] toBytes() {
-    return new ByteWriter().fixed64(entity).varint(from).varint(to).bytes(digest).toBytes();
+  void writeTo(ByteWriter out) {
+    out.key(entity).varint(from).varint(to).bytes(digest);
   }
 
-  static Posting fromBytes(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    return new Posting(in.fixed64(), in.count(), in.count(), in.bytes());
+  static Posting readFrom(ByteReader in) {
+    return new Posting(in.key(), in.count(), in.count(), in.bytes());
   }
 }

@@ -10,11 +10,12 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,32 +126,19 @@ final class Profile {
     return spellings;
   }
 
-  void add(Contribution mention) {
-    size += mention.amount();
-    anyLeft |= mention.amount() < 0;
-    Spelling spelling = new Spelling(mention.type(), mention.spelling());
-    bag.add(spelling.item(), mention.amount(), spelling.text.getBytes(UTF_8));
-    for (long term : mention.terms()) {
-      bag.add(term, mention.amount(), Bag.NO_PAYLOAD);
+  void add(Contribution mentions) {
+    mentions
+        .spellings()
+        .forEach(
+            (spelling, amount) -> {
+              size += amount;
+              bag.add(spelling.item(), amount, spelling.text.getBytes(UTF_8));
+            });
+    for (Long2IntMap.Entry term : Long2IntMaps.fastIterable(mentions.terms())) {
+      anyLeft |= term.getIntValue() < 0;
+      bag.add(term.getLongKey(), term.getIntValue(), Bag.NO_PAYLOAD);
     }
-    mention.traits().forEach(this::offer);
-  }
-
-  /** Shows the trait if there is room, or in place of a rarer value of the same attribute. */
-  private void offer(Trait trait) {
-    for (int i = 0; i < traits.size(); i++) {
-      Trait rival = traits.get(i);
-      if (rival.key().equals(trait.key())) {
-        if (!rival.equals(trait) && bag.count(trait.term()) > bag.count(rival.term())) {
-          traits.set(i, trait);
-        }
-        return;
-      }
-    }
-    traits.add(trait);
-    if (traits.size() > 2 * Trait.SHOWN) {
-      traits.remove(Collections.max(traits, Trait.ORDER));
-    }
+    mentions.traits().forEach(trait -> trait.compete(traits, bag::count));
   }
 
   /**

@@ -3,9 +3,11 @@ package coref.store.answers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /** An attribute that a search result shows, to tell an entity from its namesakes. */
 record Trait(String key, String value) {
@@ -52,6 +54,24 @@ record Trait(String key, String value) {
         && !value.isBlank()
         && value.indexOf(';') < 0) {
       traits.add(new Trait(key, value));
+    }
+  }
+
+  /** Joins the candidates if there is room, or in place of a rarer value of the same attribute. */
+  void compete(List<Trait> candidates, LongUnaryOperator countOfTerm) {
+    for (int i = 0; i < candidates.size(); i++) {
+      Trait rival = candidates.get(i);
+      if (rival.key.equals(key)) {
+        if (!rival.equals(this)
+            && countOfTerm.applyAsLong(term()) > countOfTerm.applyAsLong(rival.term())) {
+          candidates.set(i, this);
+        }
+        return;
+      }
+    }
+    candidates.add(this);
+    if (candidates.size() > 2 * SHOWN) {
+      candidates.remove(Collections.max(candidates, ORDER));
     }
   }
 

@@ -101,8 +101,7 @@ final class EpochBuilder {
     Distributor.Outcome outcome =
         site.host(
             () -> resolver.resolve(pipeline, base.epoch() + 1, base.resolution(), source, refit));
-    pipeline.flush();
-    Tally written = workers.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT));
+    Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT));
     List<List<Segment>> stacks = WriteSegments.stacks(written);
     if (stacks.size() != base.segments().size()) {
       throw new IllegalStateException(

@@ -12,6 +12,7 @@ import coref.store.segment.SegmentReader;
 import coref.store.segment.SegmentWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,9 +62,12 @@ final class EpochShard implements Shard {
     return published;
   }
 
-  /** The earlier stages' writes, oldest first. */
-  List<Layer> written() {
-    return written;
+  /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
+  List<Layer> takeWritten() {
+    Writes own = pack();
+    return own.isEmpty()
+        ? written
+        : Stream.concat(written.stream(), Stream.of(SegmentReader.of(own.bytes()))).toList();
   }
 
   @Override
@@ -136,10 +140,19 @@ final class EpochShard implements Shard {
   }
 
   /** Ends the stage. Each table's rows are let go as soon as they are packed. */
-  Writes pack() throws IOException {
+  Writes pack() {
+    try {
+      return packRows();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Writes packRows() throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     SegmentWriter writer = new SegmentWriter(out, false);
     writer.clear(cleared);
+    cleared = 0;
     for (int id = 0; id < buffers.length; id++) {
       if (buffers[id] != null) {
         writer.write(buffers[id].table(), buffers[id].all());

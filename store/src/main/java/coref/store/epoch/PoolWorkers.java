@@ -9,11 +9,8 @@ import coref.store.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -26,14 +23,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
   public PoolWorkers(Site site, int threads) {
     this.site = site;
     this.threads = threads;
-    this.pool =
-        Executors.newFixedThreadPool(
-            threads,
-            task -> {
-              Thread thread = new Thread(task, "worker");
-              thread.setDaemon(true);
-              return thread;
-            });
+    this.pool = Executors.newFixedThreadPool(threads, Tasks.daemons("worker"));
   }
 
   @Override
@@ -51,23 +41,6 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
       pool.awaitTermination(10, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private List<ShardTask.Result> runAll(List<Callable<ShardTask.Result>> tasks) {
-    try {
-      List<ShardTask.Result> results = new ArrayList<>();
-      for (Future<ShardTask.Result> result : pool.invokeAll(tasks)) {
-        results.add(result.get());
-      }
-      return results;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CancellationException("interrupted");
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(e.getCause());
     }
   }
 
@@ -103,7 +76,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
               return result;
             });
       }
-      List<ShardTask.Result> results = runAll(tasks);
+      List<ShardTask.Result> results = Tasks.runAll(pool, tasks);
 
       mail = listPerShard();
       Tally total = new Tally();

@@ -9,11 +9,13 @@ import coref.model.ByteWriter;
 import coref.store.Family;
 import coref.store.Segment;
 import coref.store.compaction.Compactor;
+import coref.store.segment.Layer;
 import coref.store.segment.SegmentFolder;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * An epoch's last stage: makes the shard's writes durable, compacts a little, and reports the new
@@ -23,12 +25,14 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
   static final String DELTA_BYTES = "delta_bytes";
   static final String COMPACTED_BYTES = "compacted_bytes";
 
+  /** A blob is mostly waited for, so the families are written at the same time. */
+  private static final ExecutorService WRITERS =
+      Executors.newCachedThreadPool(Tasks.daemons("segment-writer"));
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    EpochShard rows = (EpochShard) shard;
     List<Segment> stack = new ArrayList<>();
-    for (Family family : Family.values()) {
-      Compactor.Result result = write(family, rows);
+    for (Compactor.Result result : Tasks.runAll(WRITERS, byFamily((EpochShard) shard))) {
       tally.add(DELTA_BYTES, result.deltaBytes());
       tally.add(COMPACTED_BYTES, result.compactedBytes());
       stack.addAll(result.stack());
@@ -38,14 +42,16 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
     tally.note(note.toBytes());
   }
 
-  private Compactor.Result write(Family family, EpochShard rows) {
+  private List<Callable<Compactor.Result>> byFamily(EpochShard rows) {
     SegmentFolder folder = Site.current().segments();
-    try {
-      return new Compactor(folder, epoch, limits, family, rows.sharding(), rows.index())
-          .add(rows.segments(), rows.published(), rows.written());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    List<Layer> written = rows.takeWritten();
+    List<Callable<Compactor.Result>> tasks = new ArrayList<>();
+    for (Family family : Family.values()) {
+      Compactor compactor =
+          new Compactor(folder, epoch, limits, family, rows.sharding(), rows.index());
+      tasks.add(() -> compactor.add(rows.segments(), rows.published(), written));
     }
+    return tasks;
   }
 
   /** Every shard's new stack. */

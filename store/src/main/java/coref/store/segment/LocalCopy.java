@@ -127,6 +127,9 @@ final class LocalCopy implements Bytes {
   }
 
   private synchronized void replace(FileBytes old) throws IOException {
+    if (closed) {
+      throw new IOException("segment " + segment.blob() + " was read after it had been closed");
+    }
     if (file == old) {
       FileBytes fresh = openBlob();
       fresh = fresh == null ? openIfIntact(cached) : fresh;

@@ -51,6 +51,7 @@ class DirectoryTest {
         Pipeline pipeline = new Pipeline(workers);
         resolution = distributor.advance(pipeline, resolution, source, epoch == 5).resolution();
         Directory.update(pipeline, resolution, epoch);
+        pipeline.flush();
         workers.endEpoch();
         check(reader(workers, resolution));
       }

@@ -8,6 +8,7 @@ import coref.inference.rows.Members;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.LocalWorkers;
+import coref.inference.stage.Pipeline;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
@@ -107,7 +108,9 @@ final class ScriptedCorpus implements AutoCloseable {
     Resolution resolution =
         new Resolution(
             1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0);
-    Directory.update(workers, resolution, manifest.epoch() + 1);
+    Pipeline pipeline = new Pipeline(workers);
+    Directory.update(pipeline, resolution, manifest.epoch() + 1);
+    pipeline.flush();
     workers.endEpoch();
     manifest =
         new Manifest(

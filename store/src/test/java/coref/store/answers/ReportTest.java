@@ -1,0 +1,33 @@
+package coref.store.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.stage.Mail;
+import coref.inference.stage.Packet;
+import coref.inference.stage.Sharding;
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReportTest {
+  @Test
+  void aGiantsHomeHearsOfItsDistinctValuesAndNotOfEachMention() {
+    Mail mail = new Mail(0, new Sharding(1), List.of());
+    Report.Outbox outbox = new Report.Outbox(mail);
+    for (int i = 0; i < 100_000; i++) {
+      Map<String, String> attrs = Map.of("city", "City " + i % 50);
+      outbox.add(7, new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null), 1);
+    }
+    outbox.close();
+    List<Packet> sent = mail.close();
+
+    assertThat(sent).singleElement().matches(packet -> packet.bytes().length < 2000);
+    List<Contribution> received = new ArrayList<>();
+    new Mail(0, new Sharding(1), sent)
+        .byKey(Report.CONTRIBUTIONS, Contribution::readFrom, (entity, all) -> received.addAll(all));
+    long city = Terms.of("city", "City 3");
+    assertThat(received.stream().mapToInt(one -> one.terms().get(city)).sum()).isEqualTo(2000);
+  }
+}
