@@ -46,9 +46,9 @@ record Admit(int generation, long mostBytes) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Lookup lookup = new Lookup(shard, Tables.of(generation));
-    Groups<byte[]> bodies = new Groups<>();
-    mail.receive(Channels.MENTIONS, in -> bodies.add(in.fixed64(), in.bytes()));
-    bodies.drain(
+    mail.byKey(
+        Channels.MENTIONS,
+        ByteReader::bytes,
         (key, group) -> {
           if (tally.get(Counts.REPLACED_BYTES) > mostBytes) {
             tally.add(Counts.LEFT_OUT, 1);

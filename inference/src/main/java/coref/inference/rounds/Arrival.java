@@ -2,6 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
+import coref.model.ByteReader;
 import coref.model.Model;
 import coref.model.Summary;
 
@@ -13,16 +14,12 @@ record Arrival(long handle, long nameKey, long furtherKey, byte[] summary) {
   }
 
   void send(long home, Mail mail) {
-    mail.send(Channels.ARRIVALS, home).fixed64(home).fixed64(handle).bytes(summary);
+    mail.post(Channels.ARRIVALS, home).key(handle).bytes(summary);
   }
 
-  /** By home. The keys have done their work, and do not travel. */
-  static Groups<Arrival> receive(Mail mail) {
-    Groups<Arrival> arrivals = new Groups<>();
-    mail.receive(
-        Channels.ARRIVALS,
-        in -> arrivals.add(in.fixed64(), new Arrival(in.fixed64(), 0, 0, in.bytes())));
-    return arrivals;
+  /** The keys have done their work, and do not travel. */
+  static Arrival read(ByteReader in) {
+    return new Arrival(in.key(), 0, 0, in.bytes());
   }
 
   Part toPart(Model model) {

@@ -32,14 +32,16 @@ record Gather(Context context, Slice review) implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
     Long2ObjectMap<LongPredicate> restless = restless(shard);
-    Revision.receive(mail)
-        .drain(
-            (entity, revisions) -> {
-              restless.remove(entity);
-              revise(owner.load(entity), revisions, owner, mail);
-            });
+    mail.byKey(
+        Channels.REVISIONS,
+        Revision::read,
+        (entity, revisions) -> {
+          restless.remove(entity);
+          revise(owner.load(entity), revisions, owner, mail);
+        });
     restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), owner));
-    Arrival.receive(mail).drain((home, arrivals) -> resolve(home, arrivals, owner));
+    mail.byKey(
+        Channels.ARRIVALS, Arrival::read, (home, arrivals) -> resolve(home, arrivals, owner));
     owner.report(tally);
   }
 

@@ -10,6 +10,7 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.model.ByteReader;
 import coref.model.Summary;
 
 /**
@@ -19,24 +20,14 @@ import coref.model.Summary;
 record Lift(Context context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */
   record Lifted(long entity, int group, Revision out, Revision in) {
-    /** By host. */
-    static Groups<Lifted> receive(Mail mail) {
-      Groups<Lifted> lifted = new Groups<>();
-      mail.receive(
-          Channels.LIFTED,
-          in -> {
-            long host = in.fixed64();
-            long handle = in.fixed64();
-            Assignment from = Assignment.fromRow(in.bytes());
-            lifted.add(
-                host,
-                new Lifted(
-                    from.entity(),
-                    in.count(),
-                    new Revision(true, handle, from.page(), in.bytes()),
-                    new Revision(false, handle, Ids.NONE, in.bytes())));
-          });
-      return lifted;
+    static Lifted read(ByteReader in) {
+      long handle = in.fixed64();
+      Assignment from = Assignment.fromRow(in.bytes());
+      return new Lifted(
+          from.entity(),
+          in.count(),
+          new Revision(true, handle, from.page(), in.bytes()),
+          new Revision(false, handle, Ids.NONE, in.bytes()));
     }
   }
 
@@ -48,8 +39,7 @@ record Lift(Context context) implements Stage {
         order -> {
           Summary summary = context.model().summarize(lookup.mention(order.handle()));
           long[] old = Tied.replace(shard, order.handle(), order.ties());
-          mail.send(Channels.LIFTED, order.host())
-              .fixed64(order.host())
+          mail.post(Channels.LIFTED, order.host())
               .fixed64(order.handle())
               .bytes(lookup.assignment(order.handle()).toRow())
               .varint(order.group())

@@ -7,6 +7,7 @@ import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -20,20 +21,20 @@ final class Outcomes {
   private Outcomes() {}
 
   static void store(long entity, byte[] row, Mail mail) {
-    mail.send(Channels.ENTITIES, entity).fixed64(entity).bytes(row);
+    mail.send(Channels.ENTITIES, entity).key(entity).bytes(row);
   }
 
   /** With {@link Ids#NONE} for a successor, no redirect is left. */
   static void retire(long entity, long successor, Mail mail) {
-    mail.send(Channels.ENTITIES, entity).fixed64(entity).bytes(new byte[0]).signed(successor);
+    mail.send(Channels.ENTITIES, entity).key(entity).bytes(new byte[0]).signed(successor);
   }
 
   static void assign(long handle, Assignment assignment, Mail mail) {
-    mail.send(Channels.ASSIGNMENTS, handle).fixed64(handle).bytes(assignment.toRow());
+    mail.post(Channels.ASSIGNMENTS, handle).bytes(assignment.toRow());
   }
 
   static void removeFromPage(long page, long handle, Mail mail) {
-    mail.send(Channels.PAGE_REMOVALS, page).fixed64(page).fixed64(handle);
+    mail.post(Channels.PAGE_REMOVALS, page).fixed64(handle);
   }
 
   static void movePage(long page, long entity, Mail mail) {
@@ -44,9 +45,9 @@ final class Outcomes {
     Lookup lookup = new Lookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, mail);
     applyPages(lookup, shard, mail);
-    Groups<byte[]> assignments = new Groups<>();
-    mail.receive(Channels.ASSIGNMENTS, in -> assignments.add(in.fixed64(), in.bytes()));
-    assignments.drain(
+    mail.byKey(
+        Channels.ASSIGNMENTS,
+        ByteReader::bytes,
         (handle, rows) -> {
           if (!context.rescoring() && shard.get(Tables.CHANGES, handle) == null) {
             shard.put(Tables.CHANGES, handle, new Change(lookup.assignment(handle), null).toRow());
@@ -60,7 +61,7 @@ final class Outcomes {
     mail.receive(
         Channels.ENTITIES,
         in -> {
-          long entity = in.fixed64();
+          long entity = in.key();
           byte[] row = in.bytes();
           if (row.length > 0) {
             shard.put(tables.entities(), entity, row);
@@ -75,9 +76,9 @@ final class Outcomes {
   }
 
   private static void applyPages(Lookup lookup, Shard shard, Mail mail) {
-    Groups<Long> removals = new Groups<>();
-    mail.receive(Channels.PAGE_REMOVALS, in -> removals.add(in.fixed64(), in.fixed64()));
-    removals.drain(
+    mail.byKey(
+        Channels.PAGE_REMOVALS,
+        ByteReader::fixed64,
         (page, handles) -> {
           LongOpenHashSet gone = new LongOpenHashSet(handles);
           long[] left = Arrays.stream(lookup.page(page)).filter(h -> !gone.contains(h)).toArray();

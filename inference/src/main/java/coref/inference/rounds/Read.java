@@ -52,7 +52,7 @@ record Read(Source source, long mostBytes) implements Stage {
         mention -> {
           long key = Lookup.keyOf(mention.id());
           mention.writeTo(body.clear());
-          mail.send(Channels.MENTIONS, key).fixed64(key).bytes(body.toBytes());
+          mail.post(Channels.MENTIONS, key).bytes(body);
           bytesTo[sharding.shardOf(key)] += body.size();
           read[0]++;
         },

@@ -15,18 +15,18 @@ record Rebuild(Context context) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
-    Revision.receive(mail)
-        .drain(
-            (id, revisions) -> {
-              StoredEntity stored = owner.load(id);
-              StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
-              owner.discount(entity);
-              List<Part> parts = Revision.remaining(entity, revisions, owner.model(), mail);
-              parts.addAll(Revision.placed(id, revisions, owner.model(), mail));
-              List<Whole> start =
-                  parts.isEmpty() ? List.of() : List.of(Whole.of(parts, owner.model()));
-              owner.keep(new SuperEntity(id, List.of(entity), start, true, Owner.NO_KEYS));
-            });
+    mail.byKey(
+        Channels.REVISIONS,
+        Revision::read,
+        (id, revisions) -> {
+          StoredEntity stored = owner.load(id);
+          StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
+          owner.discount(entity);
+          List<Part> parts = Revision.remaining(entity, revisions, owner.model(), mail);
+          parts.addAll(Revision.placed(id, revisions, owner.model(), mail));
+          List<Whole> start = parts.isEmpty() ? List.of() : List.of(Whole.of(parts, owner.model()));
+          owner.keep(new SuperEntity(id, List.of(entity), start, true, Owner.NO_KEYS));
+        });
     owner.report(tally);
   }
 }

@@ -39,7 +39,10 @@ record Regroup(Context context) implements Stage {
     Effort effort = new Effort();
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
     mail.receive(Channels.ESCORTS, in -> rows.put(in.fixed64(), in.bytes()));
-    Lifted.receive(mail).drain((host, lifted) -> regroup(host, lifted, rows, owner, mail, effort));
+    mail.byKey(
+        Channels.LIFTED,
+        Lifted::read,
+        (host, lifted) -> regroup(host, lifted, rows, owner, mail, effort));
     owner.report(tally);
     Counts.add(effort, tally);
   }
@@ -52,10 +55,10 @@ record Regroup(Context context) implements Stage {
       Mail mail,
       Effort effort) {
     Model model = owner.model();
-    Groups<Revision> withdrawals = new Groups<>();
+    Map<Long, List<Revision>> withdrawals = new TreeMap<>();
     Map<Integer, List<Part>> groups = new TreeMap<>();
     for (Lifted mention : lifted) {
-      withdrawals.add(mention.entity(), mention.out());
+      withdrawals.computeIfAbsent(mention.entity(), absent -> new ArrayList<>()).add(mention.out());
       groups
           .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
           .addAll(Revision.placed(mention.entity(), List.of(mention.in()), model, mail));
@@ -63,7 +66,7 @@ record Regroup(Context context) implements Stage {
     List<StoredEntity> before = new ArrayList<>();
     List<List<Part>> intact = new ArrayList<>(groups.values());
     List<List<Part>> inPieces = new ArrayList<>(groups.values());
-    withdrawals.drain(
+    withdrawals.forEach(
         (id, revisions) -> {
           StoredEntity entity = context.entity(id, rows.remove(id), model);
           before.add(entity);

@@ -39,20 +39,12 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
   private static void send(
       long entity, boolean withdraws, long handle, long page, byte[] summary, Mail mail) {
 
-    ByteWriter out = mail.send(Channels.REVISIONS, entity).fixed64(entity);
+    ByteWriter out = mail.post(Channels.REVISIONS, entity);
     out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
   }
 
-  /** By entity. */
-  static Groups<Revision> receive(Mail mail) {
-    Groups<Revision> revisions = new Groups<>();
-    mail.receive(
-        Channels.REVISIONS,
-        in ->
-            revisions.add(
-                in.fixed64(),
-                new Revision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes())));
-    return revisions;
+  static Revision read(ByteReader in) {
+    return new Revision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes());
   }
 
   /** What is left of the entity after the withdrawals. It takes over the sealed summaries. */
@@ -82,7 +74,7 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
       if (revision.handle == Ids.NONE) {
         parts.addAll(new StoredEntity(entity, revision.summary, model, 0).parts());
       } else if (!revision.withdraws) {
-        parts.add(Part.mention(entity, revision.handle, revision.read(model), 0));
+        parts.add(Part.mention(entity, revision.handle, revision.unpack(model), 0));
         Outcomes.assign(revision.handle, new Assignment(entity, Ids.NONE), mail);
       }
     }
@@ -97,7 +89,7 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
     List<Page> pages = new ArrayList<>();
     for (Page page : part.pages()) {
       List<Revision> withdrawn = byPage.getOrDefault(page.id(), List.of());
-      withdrawn.forEach(revision -> part.summary().remove(revision.read(model)));
+      withdrawn.forEach(revision -> part.summary().remove(revision.unpack(model)));
       if (page.size() > withdrawn.size()) {
         pages.add(new Page(page.id(), page.size() - withdrawn.size()));
       }
@@ -105,7 +97,7 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
     return Part.sealed(part.entity(), pages, part.summary(), part.keys(), part.fresh());
   }
 
-  private Summary read(Model model) {
+  private Summary unpack(Model model) {
     return model.read(new ByteReader(summary));
   }
 }

@@ -234,12 +234,13 @@ final class DistributorTest {
       resolver.intercept(
           stage ->
               (shard, mail, tally) -> {
-                Revision.receive(mail)
-                    .drain(
-                        (home, sent) -> {
-                          sent.removeIf(Revision::withdraws);
-                          most.accumulateAndGet(sent.size(), Math::max);
-                        });
+                mail.byKey(
+                    Channels.REVISIONS,
+                    Revision::read,
+                    (home, sent) -> {
+                      sent.removeIf(Revision::withdraws);
+                      most.accumulateAndGet(sent.size(), Math::max);
+                    });
                 stage.run(shard, mail, tally);
               });
       resolver.advance(send(revised), true);
