@@ -33,8 +33,12 @@ public final class ByteReader {
   }
 
   public long varint() {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
+    byte first = buffer[position++];
+    return first >= 0 ? first : longVarint(first & 0x7F);
+  }
+
+  private long longVarint(long value) {
+    for (int shift = 7; ; shift += 7) {
       byte next = buffer[position++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
@@ -46,6 +50,12 @@ public final class ByteReader {
   /** A varint that fits a non-negative int. */
   public int count() {
     return (int) Objects.checkIndex(varint(), Integer.MAX_VALUE + 1L);
+  }
+
+  /** A count of things that follow. Each takes a byte at least, so a corrupt one is refused. */
+  public int items() {
+    int count = count();
+    return Objects.checkIndex(count, buffer.length - position + 1);
   }
 
   public long signed() {

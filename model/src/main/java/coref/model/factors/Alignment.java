@@ -11,9 +11,11 @@ final class Alignment {
   /** The share of one description that the other must have, to be a form of it. */
   private static final double COVERED = 0.4;
 
-  private final Value name;
-  private final Value leader;
+  private final Wording name;
+  private final Wording leader;
   private final boolean person;
+  private final int[] nameLetters;
+  private final int[] leaderLetters;
 
   /** Bits of the words that have no partner yet. */
   private int looseInName;
@@ -22,10 +24,12 @@ final class Alignment {
   private int doubt;
   private Relation relation = Relation.PART;
 
-  private Alignment(Value name, Value leader, boolean person) {
+  private Alignment(Wording name, Wording leader, boolean person) {
     this.name = name;
     this.leader = leader;
     this.person = person;
+    nameLetters = name.letters();
+    leaderLetters = leader.letters();
     looseInName = (1 << name.words.length) - 1;
     looseInLeader = (1 << leader.words.length) - 1;
     pairEqualWords();
@@ -33,14 +37,14 @@ final class Alignment {
     pairSimilarWords();
   }
 
-  static Link comparePersons(Value name, Value leader) {
+  static int comparePersons(Wording name, Wording leader) {
     Alignment pairs = new Alignment(name, leader, true);
     return pairs.link(pairs.leftoverOfPersons());
   }
 
-  static Link compareCompanies(Value name, Value leader) {
+  static int compareCompanies(Wording name, Wording leader) {
     if (isAcronym(name, leader) || isAcronym(leader, name)) {
-      return new Link(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
+      return Link.of(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
     }
     Alignment pairs = new Alignment(name, leader, false);
     boolean described =
@@ -49,26 +53,26 @@ final class Alignment {
   }
 
   /** Each writer of a description adds and drops words, so only the share in common counts. */
-  private Link linkOfDescriptions() {
+  private int linkOfDescriptions() {
     int inName = name.weightWithout(looseInName);
     int inLeader = leader.weightWithout(looseInLeader);
     double covered =
         Math.max(
             inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
     int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
-    return new Link(
+    return Link.of(
         covered < COVERED ? Relation.CONFLICT : Relation.PART,
         Math.max(0, (int) (shared * covered) - doubt / 2));
   }
 
-  private Link link(Relation leftover) {
+  private int link(Relation leftover) {
     int whole = Math.min(name.weight, leader.weight);
-    if (leftover.isRivalry() && name.joined().equals(leader.joined())) {
+    if (leftover.isRivalry() && name.length() == leader.length() && name.joined().equals(leader.joined())) {
       // A space is out of place.
-      return new Link(Relation.TYPO, whole);
+      return Link.of(Relation.TYPO, whole);
     }
     int paired = Math.min(name.weightWithout(looseInName), leader.weightWithout(looseInLeader));
-    return new Link(relation.worse(leftover), Math.max(0, Math.min(whole, paired - doubt)));
+    return Link.of(relation.worse(leftover), Math.max(0, Math.min(whole, paired - doubt)));
   }
 
   /** Middle names come and go. A first or last name that the other lacks tells more. */
@@ -103,7 +107,7 @@ final class Alignment {
     return looseInName == 0 ? Relation.PART : Relation.REFINEMENT;
   }
 
-  private static boolean isLastLoose(Value value, int loose) {
+  private static boolean isLastLoose(Wording value, int loose) {
     return loose >> (value.words.length - 1) != 0;
   }
 
@@ -111,7 +115,7 @@ final class Alignment {
     for (int i = 0; i < name.words.length; i++) {
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        if (name.words[i].equals(leader.words[j]) && mayPair(i, j)) {
+        if (nameLetters[i] == leaderLetters[j] && name.words[i].equals(leader.words[j]) && mayPair(i, j)) {
           pair(1 << i, 1 << j);
           break;
         }
@@ -142,7 +146,7 @@ final class Alignment {
     }
   }
 
-  private static boolean joins(Value split, int at, String whole) {
+  private static boolean joins(Wording split, int at, String whole) {
     return whole.length() == split.words[at].length() + split.words[at + 1].length()
         && whole.startsWith(split.words[at])
         && whole.endsWith(split.words[at + 1]);
@@ -173,8 +177,8 @@ final class Alignment {
 
   /** Rules most pairs of words out by their letters alone, which is much faster. */
   private boolean mayResemble(int i, int j) {
-    int one = name.letters(i);
-    int other = leader.letters(j);
+    int one = nameLetters[i];
+    int other = leaderLetters[j];
     boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
     boolean nicknames = (initial ? one | other : one & other) < 0;
     // Two slips change at most four letters. Short forms keep the first.
@@ -188,7 +192,7 @@ final class Alignment {
     looseInLeader &= ~inLeader;
   }
 
-  private static boolean isAcronym(Value acronym, Value full) {
+  private static boolean isAcronym(Wording acronym, Wording full) {
     String letters = acronym.first();
     if (acronym.words.length > 1 || letters.length() < 3 || letters.length() != full.words.length) {
       return false;

@@ -2,24 +2,26 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
  * Tokens, each with how many mentions hold it and the sum of the weights that they give it. The
- * tokens lie side by side, to be gone through quickly. They are indexed only once they are looked
- * up, which a single mention's seldom are.
+ * tokens lie side by side, to be gone through quickly, and are indexed once one is looked up. A
+ * token that nobody holds any more keeps its position until there are many such.
  */
 final class Bag {
   /** A tally is a count in the high bits and a sum of weights in the low ones. */
   private static final int SUM_BITS = 36;
 
-  private static final int MOST_UNINDEXED = 24;
+  private static final int SCATTER = 0x9E3779B9;
 
   private int[] tokens;
   private long[] tallies;
-  private int distinct;
-  private Int2IntOpenHashMap positions;
+  private int size;
+  private int unheld;
+
+  /** Open addressing, at most half full. Each cell is a position plus one, or 0. */
+  private int[] index;
 
   Bag(int capacity) {
     tokens = new int[capacity];
@@ -38,105 +40,145 @@ final class Bag {
     return tally & ((1L << SUM_BITS) - 1);
   }
 
-  int distinct() {
-    return distinct;
+  /** A copy, with room for the new tokens of a mention or two. */
+  Bag copy() {
+    Bag copy = new Bag(size + 24);
+    System.arraycopy(tokens, 0, copy.tokens, 0, size);
+    System.arraycopy(tallies, 0, copy.tallies, 0, size);
+    copy.size = size;
+    copy.unheld = unheld;
+    return copy;
+  }
+
+  /** How many positions. */
+  int size() {
+    return size;
   }
 
   int tokenAt(int position) {
     return tokens[position];
   }
 
+  /** Zero if no mention holds the token. */
   long tallyAt(int position) {
     return tallies[position];
   }
 
   /** Zero if no mention holds the token. */
   long tallyOf(int token) {
-    int position = find(token);
-    return position < 0 ? 0 : tallies[position];
+    int cell = cellOf(token);
+    return index[cell] == 0 ? 0 : tallies[index[cell] - 1];
   }
 
   /** Adds to a token's tally, or takes from it. Returns what it was. */
   long add(int token, long change) {
-    int position = find(token);
-    if (position < 0) {
-      append(token, change);
-      return 0;
+    if (size == tokens.length) {
+      makeRoom();
     }
+    int cell = cellOf(token);
+    if (index[cell] == 0) {
+      tokens[size] = token;
+      tallies[size] = 0;
+      index[cell] = ++size;
+      unheld++;
+    }
+    int position = index[cell] - 1;
     long before = tallies[position];
     tallies[position] += change;
-    if (tallies[position] == 0) {
-      distinct--;
-      tokens[position] = tokens[distinct];
-      tallies[position] = tallies[distinct];
-      if (positions != null) {
-        positions.put(tokens[position], position);
-        positions.remove(token);
-      }
-    }
+    unheld += (tallies[position] == 0 ? 1 : 0) - (before == 0 ? 1 : 0);
     return before;
   }
 
-  /** Equal bags write equal bytes: the tokens in order, each as the step from the last. */
+  /** Adds a token that is new, to a bag that has room and was never looked into. */
+  void append(int token, long tally) {
+    tokens[size] = token;
+    tallies[size++] = tally;
+  }
+
+  /** Drops the tokens that nobody holds, if they are most. */
+  void tidy() {
+    if (2 * unheld > size) {
+      makeRoom();
+    }
+  }
+
+  private void makeRoom() {
+    int[] oldTokens = tokens;
+    long[] oldTallies = tallies;
+    int oldSize = size;
+    tokens = new int[Math.max(32, 2 * (size - unheld))];
+    tallies = new long[tokens.length];
+    size = 0;
+    unheld = 0;
+    index = null;
+    for (int i = 0; i < oldSize; i++) {
+      if (oldTallies[i] != 0) {
+        append(oldTokens[i], oldTallies[i]);
+      }
+    }
+  }
+
+  /** The cell that leads to the token, or else the free one where it would go. */
+  private int cellOf(int token) {
+    if (index == null) {
+      buildIndex();
+    }
+    int[] cells = index;
+    int cell = token * SCATTER >>> Integer.numberOfLeadingZeros(cells.length - 1);
+    while (cells[cell] != 0 && tokens[cells[cell] - 1] != token) {
+      cell = (cell + 1) & (cells.length - 1);
+    }
+    return cell;
+  }
+
+  private void buildIndex() {
+    int[] cells = new int[4 * Integer.highestOneBit(tokens.length + 8)];
+    int shift = Integer.numberOfLeadingZeros(cells.length - 1);
+    for (int position = 0; position < size; position++) {
+      int cell = tokens[position] * SCATTER >>> shift;
+      while (cells[cell] != 0) {
+        cell = (cell + 1) & (cells.length - 1);
+      }
+      cells[cell] = position + 1;
+    }
+    index = cells;
+  }
+
+  /**
+   * Equal bags write equal bytes: how many fields and how many values, then the tokens in order. A
+   * field takes a byte and a value four. The lowest bit of its sum says if a count follows.
+   */
   void writeTo(ByteWriter out, boolean single) {
-    long[] order = new long[distinct];
-    for (int i = 0; i < distinct; i++) {
-      order[i] = (long) tokens[i] << 32 | i;
+    long[] order = new long[size - unheld];
+    int fields = 0;
+    for (int i = 0, held = 0; i < size; i++) {
+      if (tallies[i] != 0) {
+        order[held++] = (long) tokens[i] << 32 | i;
+        fields += Token.isField(tokens[i]) ? 1 : 0;
+      }
     }
     Arrays.sort(order);
-    out.varint(distinct);
-    int last = 0;
+    out.varint(fields).varint(order.length - fields);
     for (long entry : order) {
-      int position = (int) entry;
-      out.varint(tokens[position] - last).varint(sum(tallies[position]));
-      if (!single) {
-        out.varint(count(tallies[position]));
+      int token = tokens[(int) entry];
+      long tally = tallies[(int) entry];
+      (Token.isField(token) ? out.varint(token) : out.fixed32(token))
+          .varint(single ? sum(tally) : sum(tally) << 1 | (count(tally) > 1 ? 1 : 0));
+      if (count(tally) > 1) {
+        out.varint(count(tally));
       }
-      last = tokens[position];
     }
   }
 
   static Bag read(ByteReader in, boolean single) {
-    int count = in.count();
-    // A corrupt count runs out of bytes before it runs out of memory.
-    Bag bag = new Bag(Math.min(count, 1 << 12));
-    int token = 0;
-    for (int i = 0; i < count; i++) {
-      token += in.count();
+    int fields = in.items();
+    int size = fields + in.items();
+    Bag bag = new Bag(size);
+    for (int i = 0; i < size; i++) {
+      int token = i < fields ? in.count() : in.fixed32();
       long sum = in.varint();
-      bag.append(token, tally(single ? 1 : in.varint(), sum));
+      bag.append(token, single ? tally(1, sum) : tally(sum % 2 == 0 ? 1 : in.varint(), sum >> 1));
     }
     return bag;
-  }
-
-  private int find(int token) {
-    if (positions == null && distinct > MOST_UNINDEXED) {
-      positions = new Int2IntOpenHashMap(distinct, 0.5f);
-      positions.defaultReturnValue(-1);
-      for (int i = 0; i < distinct; i++) {
-        positions.put(tokens[i], i);
-      }
-    }
-    if (positions != null) {
-      return positions.get(token);
-    }
-    for (int i = 0; i < distinct; i++) {
-      if (tokens[i] == token) {
-        return i;
-      }
-    }
-    return -1;
-  }
-
-  private void append(int token, long tally) {
-    if (distinct == tokens.length) {
-      tokens = Arrays.copyOf(tokens, Math.max(16, 2 * distinct));
-      tallies = Arrays.copyOf(tallies, tokens.length);
-    }
-    if (positions != null) {
-      positions.put(token, distinct);
-    }
-    tokens[distinct] = token;
-    tallies[distinct++] = tally;
   }
 }

@@ -1,12 +1,18 @@
 package coref.model.factors;
 
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
-/** Counts the values of a slot, and finds the commonest without looking at them all. */
+/**
+ * The distinct values of a slot, each with its count and its {@link Link}. The <i>leaders</i> come
+ * first, by rank; then the other <i>contenders</i>; then the rest, whose counts are at most {@link
+ * #bar}. So the commonest can be found again after a change without looking at them all.
+ */
 final class Ballot {
-  private static final int MOST_LEADERS = 8;
+  static final int MOST_LEADERS = 8;
 
   /**
    * A leader has more than one in this many of the votes. Otherwise a giant's rare values would
@@ -14,123 +20,45 @@ final class Ballot {
    */
   private static final int LEADER_SHARE = 64;
 
-  private static final int MOST_UNINDEXED = 8;
+  private static final int MOST_UNINDEXED = 24;
 
-  /** A distinct value. */
-  static final class Entry {
-    final Value value;
-    long count;
+  Value[] values;
+  long[] counts;
+  int[] links;
+  int leaders;
+  int contenders;
+  int distinct;
+  long bar;
 
-    /** Kept for the slot: how the leaders explain this value. */
-    Link link;
+  /** Positions by fingerprint. Null until there are many values and one is looked for. */
+  private Long2IntOpenHashMap index;
 
-    private int position;
-
-    /**
-     * The latest comparisons with other entries. A search asks for the same ones again and again.
-     */
-    private Entry[] compared;
-
-    private Link[] comparisons;
-    private int next;
-
-    private Entry(Value value) {
-      this.value = value;
-    }
-
-    Link compareWith(Entry leader, Noise noise) {
-      if (compared == null) {
-        compared = new Entry[MOST_LEADERS];
-        comparisons = new Link[MOST_LEADERS];
-      }
-      for (int i = 0; i < MOST_LEADERS; i++) {
-        if (compared[i] == leader) {
-          return comparisons[i];
-        }
-      }
-      next = (next + 1) % MOST_LEADERS;
-      compared[next] = leader;
-      comparisons[next] = noise.compare(value, leader.value);
-      return comparisons[next];
-    }
-
-    private int compareRank(Entry other) {
-      int order = Long.compare(rounded(other.count), rounded(count));
-      return order != 0 ? order : value.compareTo(other.value);
-    }
+  Ballot(int capacity) {
+    values = new Value[capacity];
+    counts = new long[capacity];
+    links = new int[capacity];
   }
 
-  /** The contenders come first. No other entry has a count above {@link #bar}. */
-  private Entry[] entries = new Entry[2];
-
-  private int distinct;
-  private int contenders;
-  private long bar;
-  private long total;
-
-  /** Null while it is faster to go through the entries. */
-  private Map<Value, Entry> index;
-
-  long total() {
-    return total;
-  }
-
-  int distinct() {
-    return distinct;
-  }
-
-  Entry get(int position) {
-    return entries[position];
-  }
-
-  /** Changes a value's count. Its entry stays, even at zero, until {@link #dropIfEmpty}. */
-  Entry add(Value value, long votes) {
-    Entry entry = find(value);
-    return add(entry == null ? append(value) : entry, votes);
-  }
-
-  Entry add(Entry entry, long votes) {
-    entry.count += votes;
-    total += votes;
-    if (entry.count > bar && entry.position >= contenders) {
-      swap(entry.position, contenders++);
-    } else if (entry.count <= bar && entry.position < contenders) {
-      swap(entry.position, --contenders);
+  Ballot copy() {
+    Ballot copy = new Ballot(distinct + 2);
+    for (int i = 0; i < distinct; i++) {
+      copy.append(values[i], counts[i], links[i]);
     }
-    return entry;
+    copy.leaders = leaders;
+    copy.contenders = contenders;
+    copy.bar = bar;
+    return copy;
   }
 
-  void dropIfEmpty(Entry entry) {
-    if (entry.count == 0) {
-      swap(entry.position, --distinct);
-      entries[distinct] = null;
-      if (index != null) {
-        index.remove(entry.value);
-      }
-      // Others may remember it, and it must not keep a chain of dropped entries alive.
-      entry.compared = null;
-    }
+  /** A leader has more votes than this. */
+  static long needed(long total) {
+    return rounded(total) / LEADER_SHARE;
   }
 
-  /** The commonest values, in order. They depend on the counts alone. */
-  Entry[] leaders() {
-    long needed = rounded(total) / LEADER_SHARE;
-    if (bar > needed || 4 * (bar + 1) < needed) {
-      moveBar(needed / 2);
-    }
-    Entry[] best = new Entry[Math.min(MOST_LEADERS, contenders)];
-    int found = 0;
-    for (int i = 0; i < contenders; i++) {
-      Entry entry = entries[i];
-      if (entry.count > needed && (found < best.length || entry.compareRank(best[found - 1]) < 0)) {
-        int at = found < best.length ? found++ : found - 1;
-        for (; at > 0 && entry.compareRank(best[at - 1]) < 0; at--) {
-          best[at] = best[at - 1];
-        }
-        best[at] = entry;
-      }
-    }
-    return found == best.length ? best : Arrays.copyOf(best, found);
+  /** Negative if the first ranks higher. Leaders depend on the counts alone. */
+  static int compareRanks(Value one, long votes, Value other, long otherVotes) {
+    int order = Long.compare(rounded(otherVotes), rounded(votes));
+    return order != 0 ? order : one.compareTo(other);
   }
 
   /**
@@ -138,62 +66,104 @@ final class Ballot {
    * swapping places with every mention.
    */
   private static long rounded(long count) {
-    return count & -Math.max(1, Long.highestOneBit(count) >> 3);
+    return count < 16 ? count : count & -(Long.highestOneBit(count) >> 3);
   }
 
-  /** All entries, the commonest first. */
-  Entry[] ranked() {
-    Entry[] ranked = Arrays.copyOf(entries, distinct);
-    Arrays.sort(ranked, Entry::compareRank);
-    return ranked;
-  }
-
-  /** Looks at every entry, but only when the total has halved or doubled. */
-  private void moveBar(long newBar) {
-    bar = newBar;
-    contenders = 0;
-    for (int i = 0; i < distinct; i++) {
-      if (entries[i].count > bar) {
-        swap(i, contenders++);
-      }
-    }
-  }
-
-  private Entry find(Value value) {
-    if (index != null) {
-      return index.get(value);
-    }
-    for (int i = 0; i < distinct; i++) {
-      if (entries[i].value.equals(value)) {
-        return entries[i];
-      }
-    }
-    return null;
-  }
-
-  private Entry append(Value value) {
-    if (distinct == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * distinct);
-    }
-    Entry entry = new Entry(value);
-    entry.position = distinct;
-    entries[distinct++] = entry;
-    if (index != null) {
-      index.put(value, entry);
-    } else if (distinct > MOST_UNINDEXED) {
-      index = new HashMap<>();
+  /** The value's position, or -1. */
+  int find(Value value) {
+    if (index == null && distinct > MOST_UNINDEXED) {
+      index = new Long2IntOpenHashMap(distinct);
+      index.defaultReturnValue(-1);
       for (int i = 0; i < distinct; i++) {
-        index.put(entries[i].value, entries[i]);
+        index.put(values[i].fingerprint, i);
       }
     }
-    return entry;
+    if (index != null) {
+      return index.get(value.fingerprint);
+    }
+    for (int i = 0; i < distinct; i++) {
+      if (values[i].fingerprint == value.fingerprint) {
+        return i;
+      }
+    }
+    return -1;
   }
 
-  private void swap(int i, int j) {
-    Entry moved = entries[i];
-    entries[i] = entries[j];
-    entries[j] = moved;
-    entries[i].position = i;
-    moved.position = j;
+  void append(Value value, long count, int link) {
+    if (distinct == values.length) {
+      values = Arrays.copyOf(values, 2 * distinct + 2);
+      counts = Arrays.copyOf(counts, values.length);
+      links = Arrays.copyOf(links, values.length);
+    }
+    set(distinct++, value, count, link);
+  }
+
+  /** Overwrites a position. The caller gives its former value another, or {@link #forget}s it. */
+  void set(int position, Value value, long count, int link) {
+    if (index != null) {
+      index.put(value.fingerprint, position);
+    }
+    values[position] = value;
+    counts[position] = count;
+    links[position] = link;
+  }
+
+  /** Swaps a value into a position, having appended it if it is new. */
+  void bring(Value value, int position) {
+    int from = find(value);
+    if (from < 0) {
+      from = distinct;
+      append(value, 0, Link.NONE);
+    }
+    long count = counts[from];
+    int link = links[from];
+    set(from, values[position], counts[position], links[position]);
+    set(position, value, count, link);
+  }
+
+  void forget(Value value) {
+    if (index != null) {
+      index.remove(value.fingerprint);
+    }
+  }
+
+  /** Fills the positions that forgotten values have left, with the last values. */
+  void closeGap(int from, int to) {
+    for (int position = to - 1; position >= from; position--) {
+      if (--distinct > position) {
+        set(position, values[distinct], counts[distinct], links[distinct]);
+      }
+      values[distinct] = null;
+    }
+  }
+
+  /** All values by rank. Links are written too, so that reading compares nothing. */
+  void writeTo(ByteWriter out) {
+    int[] order = new int[distinct];
+    Arrays.setAll(order, i -> i);
+    IntArrays.quickSort(
+        order, leaders, distinct, (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]));
+    out.varint(distinct);
+    for (int i : order) {
+      values[i].writeTo(out);
+      out.varint(counts[i]).varint((links[i] + 1) & Link.NONE);
+    }
+  }
+
+  static Ballot read(ByteReader in) {
+    int distinct = in.items();
+    Ballot ballot = new Ballot(distinct);
+    long total = 0;
+    for (int i = 0; i < distinct; i++) {
+      ballot.append(Value.read(in), in.varint(), (in.count() - 1) & Link.NONE);
+      total += ballot.counts[i];
+    }
+    long needed = needed(total);
+    ballot.bar = needed / 2;
+    for (int i = 0; i < distinct; i++) {
+      ballot.contenders = ballot.counts[i] > ballot.bar ? i + 1 : ballot.contenders;
+      ballot.leaders += i < MOST_LEADERS && ballot.counts[i] > needed ? 1 : 0;
+    }
+    return ballot;
   }
 }

@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The values of an entity's fields, of which it may have many, and their factor. It has three
@@ -27,140 +26,160 @@ public final class Circumstances {
   /** A rare value is seldom shared by chance, so only this share of it counts as spread. */
   private static final double RARE = 0.25;
 
-  private final Bag bag;
-  private Sums sums = new Sums();
+  /** Null before the first mention. */
+  private Bag bag;
 
-  /** All that the score depends on. Weights are scores; a token's weight is its mentions' mean. */
-  private static final class Sums {
-    long mentions;
+  // All that the score depends on. Weights are scores; a token's weight is its mentions' mean.
+  private long mentions;
 
-    /** Of each mention's {@link Weights#ambiguity}. */
-    long ambiguity;
+  /** Of each mention's {@link Weights#ambiguity}. */
+  private long ambiguity;
 
-    /** The weights of all mentions of all values. */
-    long total;
+  /** The weights of all mentions of all values. */
+  private long total;
 
-    /** The weights of the distinct values, the common and the rare. */
-    long common;
+  /** The weights of the distinct values, the common and the rare. */
+  private long common;
 
-    long rare;
-    long unshared;
-
-    Sums plus(Sums other, int sign) {
-      Sums result = new Sums();
-      result.mentions = mentions + sign * other.mentions;
-      result.ambiguity = ambiguity + sign * other.ambiguity;
-      result.total = total + sign * other.total;
-      result.common = common;
-      result.rare = rare;
-      result.unshared = unshared;
-      return result;
-    }
-
-    void retally(int token, long before, long after) {
-      long change = mean(after) - mean(before);
-      if (Token.isField(token)) {
-        unshared += (Bag.sum(after) - Bag.sum(before)) * Value.UNIT - change;
-      } else if (Token.isCommon(token)) {
-        common += change;
-      } else {
-        rare += change;
-      }
-    }
-
-    long shared() {
-      return total - common - rare - unshared;
-    }
-
-    long spread() {
-      if (ambiguity == 0 || total == 0) {
-        return 0;
-      }
-      double own = (double) total / mentions;
-      double beyond = Math.max(0, common + RARE * rare - own);
-      double weight = SPREAD * ambiguity / mentions / Weights.FULLY_AMBIGUOUS;
-      return -Math.round(weight * beyond * beyond / (beyond + ROOM * own));
-    }
-
-    long score() {
-      return shared() + spread();
-    }
-
-    private static long mean(long tally) {
-      long count = Bag.count(tally);
-      return count <= 1 ? Bag.sum(tally) * Value.UNIT : Bag.sum(tally) * Value.UNIT / count;
-    }
-  }
+  private long rare;
+  private long unshared;
 
   /** Those of no mentions. */
-  public Circumstances() {
-    bag = new Bag(0);
-  }
+  public Circumstances() {}
 
   Circumstances(Bag bag, long mentions, long ambiguity) {
     this.bag = bag;
-    sums.mentions = mentions;
-    sums.ambiguity = ambiguity;
-    for (int i = 0; i < bag.distinct(); i++) {
-      sums.retally(bag.tokenAt(i), 0, bag.tallyAt(i));
-      sums.total += Token.isField(bag.tokenAt(i)) ? 0 : Bag.sum(bag.tallyAt(i)) * Value.UNIT;
+    this.mentions = mentions;
+    this.ambiguity = ambiguity;
+    for (int i = 0; i < bag.size(); i++) {
+      int token = bag.tokenAt(i);
+      long sum = Bag.sum(bag.tallyAt(i)) * Value.UNIT;
+      long mean = mentions == 1 ? sum : mean(bag.tallyAt(i));
+      if (Token.isField(token)) {
+        unshared += sum - mean;
+      } else {
+        total += sum;
+        common += Token.ifCommon(token, mean);
+        rare += mean - Token.ifCommon(token, mean);
+      }
     }
   }
 
   /** The terms for shared and unshared values. */
   public long shared() {
-    return sums.shared();
+    return total - common - rare - unshared;
   }
 
   public long spread() {
-    return sums.spread();
+    return spread(mentions, ambiguity, total, common, rare);
+  }
+
+  private static long spread(long mentions, long ambiguity, long total, long common, long rare) {
+    if (ambiguity == 0 || total == 0 || mentions == 1) {
+      return 0;
+    }
+    double own = (double) total / mentions;
+    double beyond = Math.max(0, common + RARE * rare - own);
+    double weight = SPREAD * ambiguity / mentions / Weights.FULLY_AMBIGUOUS;
+    return -Math.round(weight * beyond * beyond / (beyond + ROOM * own));
   }
 
   /** The weight of all values of all mentions. */
   long weight() {
-    return sums.total;
+    return total;
   }
 
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(Circumstances other, int sign) {
-    Sums changed = sums.plus(other.sums, sign);
-    for (int i = 0; i < other.bag.distinct(); i++) {
-      int token = other.bag.tokenAt(i);
-      long before = bag.tallyOf(token);
-      changed.retally(token, before, before + sign * other.bag.tallyAt(i));
-    }
-    return changed.score();
+    return mentions == 0 ? other.shared() + other.spread() : change(other, sign, false);
   }
 
   /** Adds the other's values (sign 1) or takes them away (sign -1). */
   public void add(Circumstances other, int sign) {
-    sums = sums.plus(other.sums, sign);
-    for (int i = 0; i < other.bag.distinct(); i++) {
-      int token = other.bag.tokenAt(i);
-      long change = sign * other.bag.tallyAt(i);
-      long before = bag.add(token, change);
-      sums.retally(token, before, before + change);
+    if (mentions > 0) {
+      change(other, sign, true);
+      return;
     }
+    bag = other.mentions == 0 ? null : other.bag.copy();
+    mentions = other.mentions;
+    ambiguity = other.ambiguity;
+    total = other.total;
+    common = other.common;
+    rare = other.rare;
+    unshared = other.unshared;
+  }
+
+  /** The sums of two sets add up, but for the tokens that both hold. Returns the new score. */
+  private long change(Circumstances other, int sign, boolean keep) {
+    long sharedFields = 0;
+    long sharedValues = 0;
+    long sharedCommon = 0;
+    Bag theirs = other.bag;
+    for (int i = 0; other.mentions > 0 && i < theirs.size(); i++) {
+      int token = theirs.tokenAt(i);
+      long tally = theirs.tallyAt(i);
+      long before = keep ? bag.add(token, sign * tally) : bag.tallyOf(token);
+      long rest = sign > 0 ? before : before - tally;
+      if (rest != 0) {
+        long once = mean(rest) + mean(tally) - mean(rest + tally);
+        if (Token.isField(token)) {
+          sharedFields += once;
+        } else {
+          sharedValues += once;
+          sharedCommon += Token.ifCommon(token, once);
+        }
+      }
+    }
+    long newMentions = mentions + sign * other.mentions;
+    long newAmbiguity = ambiguity + sign * other.ambiguity;
+    long newTotal = total + sign * other.total;
+    long newCommon = common + sign * (other.common - sharedCommon);
+    long newRare = rare + sign * (other.rare - sharedValues + sharedCommon);
+    long newUnshared = unshared + sign * (other.unshared + sharedFields);
+    if (keep) {
+      mentions = newMentions;
+      ambiguity = newAmbiguity;
+      total = newTotal;
+      common = newCommon;
+      rare = newRare;
+      unshared = newUnshared;
+      bag.tidy();
+    }
+    long spread = spread(newMentions, newAmbiguity, newTotal, newCommon, newRare);
+    return newTotal - newCommon - newRare - newUnshared + spread;
+  }
+
+  /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
+  private static long mean(long tally) {
+    return (long) ((double) (Bag.sum(tally) * Value.UNIT) / Math.max(1, Bag.count(tally)));
   }
 
   /** The tokens of at most so many values, the heaviest first. */
   int[] heaviest(int most) {
-    long[] ranked = new long[bag.distinct()];
+    long[] ranked = new long[most];
     int count = 0;
-    for (int i = 0; i < bag.distinct(); i++) {
-      if (!Token.isField(bag.tokenAt(i))) {
-        ranked[count++] = -Bag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
+    for (int i = 0; i < bag.size(); i++) {
+      if (!Token.isField(bag.tokenAt(i)) && bag.tallyAt(i) != 0) {
+        long entry = Bag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
+        // One pass of an insertion sort, without branches.
+        for (int at = 0; at < most; at++) {
+          long heavier = Math.max(entry, ranked[at]);
+          entry = Math.min(entry, ranked[at]);
+          ranked[at] = heavier;
+        }
+        count++;
       }
     }
-    Arrays.sort(ranked, 0, count);
     int[] tokens = new int[Math.min(most, count)];
-    Arrays.setAll(tokens, i -> (int) ranked[i]);
+    for (int i = 0; i < tokens.length; i++) {
+      tokens[i] = (int) ranked[i];
+    }
     return tokens;
   }
 
   public void writeTo(ByteWriter out) {
-    bag.writeTo(out, sums.mentions == 1);
-    out.varint(sums.ambiguity);
+    bag.writeTo(out, mentions == 1);
+    out.varint(ambiguity);
   }
 
   public static Circumstances read(ByteReader in, long mentions) {

@@ -1,10 +1,7 @@
 package coref.model.factors;
 
 import coref.model.Hashes;
-import coref.model.features.Nicknames;
-import coref.model.features.Words;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 
 /**
  * Where the search looks for a mention's entity. What is rare is a key by itself, and what is
@@ -23,27 +20,29 @@ public record Keys(
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
 
-  private enum Kind {
+  enum Kind {
     NAME,
     WORD,
     INITIAL,
     BEGINNING,
     IDENTIFIER,
     DATE,
-    VALUE
+    VALUE;
+
+    long key(long first, long second, Weights weights) {
+      return Hashes.of(Hashes.of(2L * ordinal() + (weights.person() ? 0 : 1), first), second);
+    }
   }
 
-  /** Alike for either order of a person's names, with or without middle names. */
+  /** Alike for the usual ways to write one name. */
   public long nameKey() {
-    return weights.person()
-        ? key(Kind.NAME, Hashes.of(0, sound(name.first())) + Hashes.of(0, sound(name.last())), 0)
-        : key(Kind.NAME, Words.sound(name.joined()), 0);
+    return NameKeys.wholeKey(name.wording(), weights);
   }
 
   /** The first of these that the mention has: month of birth, identifier, heaviest value. */
   public long furtherKey() {
     if (birthDate != null || identifier != null) {
-      return Hashes.of(birthDate != null ? month() : identifier.first());
+      return birthDate != null ? Hashes.of(0, birthDate.month()) : identifier.fingerprint;
     }
     int[] tokens = circumstances.heaviest(1);
     return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
@@ -51,79 +50,58 @@ public record Keys(
 
   /** The most useful first. */
   public long[] all() {
-    String clanWord = weights.person() ? name.last() : name.first();
-    String otherWord = weights.person() ? Nicknames.formal(name.first()) : heaviestAfterFirst();
-    long clan = sound(clanWord);
-    long other = sound(otherWord);
+    NameKeys named = name.keys(weights);
     int[] tokens = circumstances.heaviest(TOKENS);
-
-    LongList keys = new LongArrayList(2 * MOST);
-    add(keys, nameKey());
-    boolean alone = !weights.person() || isRare(clanWord);
-    add(keys, alone ? key(Kind.WORD, clan, 0) : key(Kind.INITIAL, clan, name.first().charAt(0)));
+    Few keys = new Few();
+    keys.add(named.wholeKey);
+    keys.add(named.clanKey);
     if (identifier != null) {
-      add(keys, key(Kind.IDENTIFIER, Hashes.of(identifier.first()), 0));
+      keys.add(Kind.IDENTIFIER.key(identifier.fingerprint, 0, weights));
     }
     if (birthDate != null) {
-      add(keys, key(Kind.DATE, Hashes.of(month()), clan));
-      add(keys, key(Kind.DATE, Hashes.of(birthDate.first()), isRare(birthDate.nats()) ? 0 : other));
+      long with = isRare(birthDate.nats(), weights) ? 0 : named.other;
+      keys.add(Kind.DATE.key(birthDate.month(), named.clan, weights));
+      keys.add(Kind.DATE.key(birthDate.fingerprint, with, weights));
     }
     for (int token : tokens) {
-      add(keys, key(Kind.VALUE, token, Token.isCommon(token) ? clan : 0));
+      keys.add(Kind.VALUE.key(token, Token.isCommon(token) ? named.clan : 0, weights));
     }
     if (tokens.length > 0 && Token.isCommon(tokens[0])) {
-      add(keys, key(Kind.VALUE, tokens[0], 0));
+      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
     }
-    for (String word : name.words) {
-      if (keys.size() < MOST && isRare(word)) {
-        add(keys, key(Kind.WORD, sound(word), 0));
-      }
-    }
-    add(
-        keys,
-        key(
-            Kind.BEGINNING,
-            other,
-            Hashes.of(clanWord.substring(0, Math.min(2, clanWord.length())))));
-    for (int token : tokens) {
-      if (Token.isCommon(token)) {
-        add(keys, key(Kind.VALUE, token, other));
-      }
-    }
-    return keys.toLongArray();
-  }
-
-  private static void add(LongList keys, long key) {
-    if (keys.size() < MOST && !keys.contains(key)) {
+    for (long key : named.rareWordKeys) {
       keys.add(key);
     }
+    keys.add(named.beginningKey);
+    for (int token : tokens) {
+      if (Token.isCommon(token)) {
+        keys.add(Kind.VALUE.key(token, named.other, weights));
+      }
+    }
+    return keys.toArray();
   }
 
-  private boolean isRare(String word) {
-    return isRare(TraitValues.word(word, weights));
-  }
-
-  private boolean isRare(double nats) {
+  static boolean isRare(double nats, Weights weights) {
     return nats > weights.unique() - CROWD;
   }
 
-  private String month() {
-    return birthDate.first().substring(0, Math.min(6, birthDate.first().length()));
-  }
+  /** The first {@link #MOST} distinct keys. */
+  private static final class Few {
+    private final long[] keys = new long[MOST];
+    private int size;
 
-  private String heaviestAfterFirst() {
-    int heaviest = Math.min(1, name.words.length - 1);
-    for (int i = 2; i < name.words.length; i++) {
-      heaviest = name.weights[i] > name.weights[heaviest] ? i : heaviest;
+    void add(long key) {
+      boolean wanted = size < MOST;
+      for (int i = 0; i < size && wanted; i++) {
+        wanted = keys[i] != key;
+      }
+      if (wanted) {
+        keys[size++] = key;
+      }
     }
-    return name.words[heaviest];
-  }
 
-  private long sound(String word) {
-    return Words.sound(weights.person() ? Nicknames.formal(word) : word);
-  }
-
-  private long key(Kind kind, long first, long second) {
-    return Hashes.of(Hashes.of(2L * kind.ordinal() + (weights.person() ? 0 : 1), first), second);
+    long[] toArray() {
+      return size == MOST ? keys : Arrays.copyOf(keys, size);
+    }
   }
 }

@@ -1,50 +1,50 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-
 /**
- * What one value says about being a form of another.
- *
- * @param evidence the information that they have in common, in {@link Value#UNIT}s
- * @param inherited the worst relation on the way from the other value to the commonest one
+ * What one value says about being a form of another. A search makes tens of millions of links, so
+ * each is sixteen bits of an int: its {@link Relation}; the worst relation on the way from the other
+ * value to the commonest one; and the evidence that the two have in common, in {@link Value#UNIT}s.
  */
-public record Link(Relation relation, int evidence, Relation inherited) {
-  static final Link CONFLICT = new Link(Relation.CONFLICT, 0);
+final class Link {
+  static final int BITS = 16;
 
-  Link(Relation relation, int evidence) {
-    this(relation, evidence, Relation.PART);
+  /** Of the commonest value, which needs none. */
+  static final int NONE = (1 << BITS) - 1;
+
+  static final int CONFLICT = of(Relation.CONFLICT, 0);
+
+  private static final int MOST_EVIDENCE = 1022;
+  private static final Relation[] RELATIONS = Relation.values();
+
+  private Link() {}
+
+  static int of(Relation relation, int evidence) {
+    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 6 | relation.ordinal();
   }
 
-  /** This link, to a value that has the given link itself, or null. */
-  Link after(Link next) {
-    return next == null || !next.worst().isRivalry()
-        ? this
-        : new Link(relation, evidence, next.worst());
+  static Relation relation(int link) {
+    return RELATIONS[link & 7];
   }
 
-  /** Whether a link, which may be null, leads to the commonest value by way of a rivalry. */
-  static boolean dissents(Link link) {
-    return link != null && link.worst().isRivalry();
+  static Relation inherited(int link) {
+    return RELATIONS[link >> 3 & 7];
   }
 
-  Relation worst() {
-    return relation.worse(inherited);
+  static Relation worst(int link) {
+    return RELATIONS[Math.max(link & 7, link >> 3 & 7)];
   }
 
-  /** Writes a link, or null. */
-  static void write(Link link, ByteWriter out) {
-    out.varint(
-        link == null
-            ? 0
-            : 1 + (link.relation.ordinal() | link.inherited.ordinal() << 3 | link.evidence << 6));
+  static int evidence(int link) {
+    return link >> 6;
   }
 
-  static Link read(ByteReader in) {
-    int code = in.count() - 1;
+  /** Whether it leads to the commonest value by way of a rivalry. */
+  static boolean dissents(int link) {
+    return link != NONE && worst(link).isRivalry();
+  }
 
-    return code < 0
-        ? null
-        : new Link(Relation.ALL.get(code & 7), code >> 6, Relation.ALL.get(code >> 3 & 7));
+  /** A direct link, to a value that has the link {@code next} itself. */
+  static int after(int link, int next) {
+    return dissents(next) ? link | worst(next).ordinal() << 3 : link;
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  *
  * @param first for a value's first mention
  * @param again for each further one, since chance does not make the same blunder twice
- * @param rivalry for a value that is common within the entity: see {@link #rivalry(Relation, long,
+ * @param rivalry for a value that is common within the entity: see {@link #rivalry(int, long,
  *     long)}
  * @param kept what a nat in common earns a value that could be a relative's. Where there are
  *     relatives it is little, as they have the family name in common too
@@ -33,37 +33,36 @@ public record Noise(
   private static final double[] LOG_FACTORIALS =
       IntStream.range(0, 256).mapToDouble(Noise::logFactorial).toArray();
 
-  Link compare(Value value, Value leader) {
-    return trait.compare(value, leader, person);
-  }
-
   /** What a value's first mention earns. */
-  long score(Link link) {
-    Relation relation = link.relation();
+  long score(int link) {
+    Relation relation = Link.relation(link);
     long perNat = relation == Relation.CONFLICT || relation == Relation.VARIANT ? kept : Model.NAT;
-    return link.evidence() * perNat / Value.PER_NAT
+    return Link.evidence(link) * perNat / Value.PER_NAT
         - first[relation.ordinal()]
-        - again[link.inherited().ordinal()];
+        - again[Link.inherited(link).ordinal()];
   }
 
-  /** What all mentions of a value earn. The link is null for the commonest value. */
-  long term(Value value, Link link, long count) {
+  /** What all mentions of a value earn. */
+  long term(Value value, int link, long count) {
     if (count == 0) {
       return 0;
     }
     long repeats = (count - 1) * value.weight * Value.UNIT + proof(value, count);
-    return link == null
+    return link == Link.NONE
         ? repeats
-        : repeats + score(link) - (count - 1) * again[link.worst().ordinal()];
+        : repeats + score(link) - (count - 1) * again[Link.worst(link).ordinal()];
   }
 
   /**
    * A large entity may repeat a typo, but not in a quarter of its mentions. The cost grows with the
    * root of the count, as do the values that two relatives come to share.
    */
-  long rivalry(Relation relation, long count, long mentions) {
+  long rivalry(int link, long count, long mentions) {
+    if (link == Link.NONE || count == 1) {
+      return 0;
+    }
     double share = Math.min(1, count / (NO_ACCIDENT * mentions));
-    return Math.round(rivalry[relation.ordinal()] * (Math.sqrt((double) count) - 1) * share);
+    return Math.round(rivalry[Link.relation(link).ordinal()] * (Math.sqrt((double) count) - 1) * share);
   }
 
   /**
@@ -72,7 +71,7 @@ public record Noise(
    * many entities were seen to have, which would draw them all together.
    */
   private long proof(Value value, long count) {
-    if (proof == 0 || (long) value.weight * Value.UNIT <= unique) {
+    if (proof == 0 || count == 1 || (long) value.weight * Value.UNIT <= unique) {
       return 0;
     }
     return Math.round(

@@ -25,15 +25,15 @@ public enum Relation {
 
   /** Whether it happens only now and then, and so has a rate to learn and a cost. */
   public boolean isNoise() {
-    return compareTo(SPELLING) >= 0;
+    return ordinal() >= SPELLING.ordinal();
   }
 
   /** Whether relatives differ in this way. */
   public boolean isRivalry() {
-    return compareTo(VARIANT) >= 0;
+    return ordinal() >= VARIANT.ordinal();
   }
 
   Relation worse(Relation other) {
-    return compareTo(other) >= 0 ? this : other;
+    return ordinal() >= other.ordinal() ? this : other;
   }
 }

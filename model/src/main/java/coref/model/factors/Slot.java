@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.factors.Ballot.Entry;
 import java.util.function.Consumer;
 
 /**
@@ -15,9 +14,15 @@ import java.util.function.Consumer;
  * only the values that it touches.
  */
 public final class Slot {
-  private final Noise noise;
-  private final Ballot ballot = new Ballot();
-  private Leaders leaders = Leaders.NONE;
+  final Noise noise;
+
+  /** The commonest value; null if none is common. */
+  private Value leader;
+
+  /** Null if all mentions give the leader, as in most slots. */
+  private Ballot ballot;
+
+  private long mentions;
 
   /** The sum of the values' terms: the score, but for the leaders' rivalry. */
   private long terms;
@@ -30,22 +35,23 @@ public final class Slot {
   }
 
   public Slot(Noise noise, Value value) {
-    this(noise);
-    leaders = Leaders.of(ballot.add(value, 1));
+    this.noise = noise;
+    leader = value;
+    mentions = 1;
   }
 
   public boolean isEmpty() {
-    return ballot.total() == 0;
+    return mentions == 0;
   }
 
   /** How many mentions give a value. */
   public long mentions() {
-    return ballot.total();
+    return mentions;
   }
 
   /** The commonest value; null if none is common. */
   public Value leader() {
-    return leaders.first();
+    return leader;
   }
 
   public long score() {
@@ -59,72 +65,103 @@ public final class Slot {
 
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(Slot other, int sign) {
-    if (ballot.distinct() == 1 && other.ballot.distinct() == 1 && leader().equals(other.leader())) {
-      return noise.term(leader(), null, mentions() + sign * other.mentions());
-    }
-    return change(other, sign, false);
+    return isUnanimousWith(other)
+        ? noise.term(leader, Link.NONE, mentions + sign * other.mentions)
+        : Memo.get().election.score(this, other, sign);
   }
 
-  /** Adds the other's values (sign 1) or takes them away (sign -1). */
+  /** Adds the other's values (sign 1) or takes them away (sign -1). The other is not empty. */
   public void add(Slot other, int sign) {
-    change(other, sign, true);
+    if (mentions == 0) {
+      leader = other.leader;
+      ballot = other.ballot == null ? null : other.ballot.copy();
+      mentions = other.mentions;
+      terms = other.terms;
+      score = other.score;
+      dissent = other.dissent;
+    } else if (isUnanimousWith(other)) {
+      agree(leader, mentions + sign * other.mentions);
+    } else {
+      elect(other, sign);
+    }
   }
 
-  /** Makes the change and scores it, then keeps it or takes it back. */
-  private long change(Slot other, int sign, boolean keep) {
-    Entry[] touched = new Entry[other.ballot.distinct()];
-    for (int i = 0; i < touched.length; i++) {
-      touched[i] = ballot.add(other.ballot.get(i).value, sign * other.ballot.get(i).count);
+  private boolean isUnanimousWith(Slot other) {
+    return ballot == null && other.ballot == null && leader.fingerprint == other.leader.fingerprint;
+  }
+
+  private void agree(Value value, long count) {
+    leader = count == 0 ? null : value;
+    mentions = count;
+    terms = noise.term(value, Link.NONE, count);
+    score = terms;
+  }
+
+  private void elect(Slot other, int sign) {
+    Election election = Memo.get().election;
+    score = election.score(this, other, sign);
+    if (ballot == null) {
+      ballot = new Ballot(4);
+      ballot.append(leader, mentions, Link.NONE);
     }
-    Leaders after = leaders.after(ballot.leaders(), noise);
-    // Under other leaders, any value may be explained differently, so all are summed anew.
-    boolean anew = after != leaders;
-    long newTerms = anew ? 0 : terms;
-    long newDissent = anew ? 0 : dissent;
-    for (int i = 0; i < (anew ? ballot.distinct() : touched.length); i++) {
-      Entry entry = anew ? ballot.get(i) : touched[i];
-      long before = anew ? 0 : entry.count - sign * other.ballot.get(i).count;
-      Link link = before > 0 || entry.count == 0 ? entry.link : after.explain(entry, noise);
-      newTerms +=
-          noise.term(entry.value, link, entry.count) - noise.term(entry.value, link, before);
-      newDissent += Link.dissents(link) ? entry.count - before : 0;
-      entry.link = keep ? link : entry.link;
-    }
-    long newScore = newTerms - after.rivalry(ballot.total(), noise);
-    if (keep) {
-      leaders = after;
-      terms = newTerms;
-      dissent = newDissent;
-      score = newScore;
-    }
-    for (int i = 0; i < touched.length; i++) {
-      if (!keep) {
-        ballot.add(touched[i], -sign * other.ballot.get(i).count);
-      }
-      ballot.dropIfEmpty(touched[i]);
-    }
-    return newScore;
+    election.commit(ballot);
+    mentions = election.total;
+    terms = election.terms;
+    dissent = election.dissent;
+    leader = ballot.leaders == 0 ? null : ballot.values[0];
+    ballot = ballot.distinct > 1 ? ballot : null;
   }
 
   /** Tells how each value but the commonest is explained. */
   public void forEachRelation(Consumer<Relation> action) {
-    for (int i = 0; i < ballot.distinct(); i++) {
-      if (ballot.get(i).link != null) {
-        action.accept(ballot.get(i).link.relation());
+    for (int i = 0; i < distinct(); i++) {
+      if (link(i) != Link.NONE) {
+        action.accept(Link.relation(link(i)));
       }
     }
   }
 
-  /** Equal slots write equal bytes. Links are written too, so that reading compares nothing. */
+  // The values of a slot that is not empty, by their positions in its ballot.
+
+  int distinct() {
+    return ballot == null ? 1 : ballot.distinct;
+  }
+
+  int leaders() {
+    return ballot == null ? 1 : ballot.leaders;
+  }
+
+  /** How many of the first values include all that have more than so many votes. */
+  int contenders(long votes) {
+    return ballot == null ? 1 : votes < ballot.bar ? ballot.distinct : ballot.contenders;
+  }
+
+  int find(Value value) {
+    return ballot != null ? ballot.find(value) : leader.fingerprint == value.fingerprint ? 0 : -1;
+  }
+
+  Value value(int position) {
+    return ballot == null ? leader : ballot.values[position];
+  }
+
+  long count(int position) {
+    return ballot == null ? mentions : ballot.counts[position];
+  }
+
+  int link(int position) {
+    return ballot == null ? Link.NONE : ballot.links[position];
+  }
+
+  long terms() {
+    return terms;
+  }
+
+  /** Equal slots write equal bytes: a count and the only value, or 0 and the ballot. */
   public void writeTo(ByteWriter out, boolean single) {
-    if (single) {
-      leader().writeTo(out);
-      return;
-    }
-    out.varint(ballot.distinct());
-    for (Entry entry : ballot.ranked()) {
-      entry.value.writeTo(out);
-      Link.write(entry.link, out.varint(entry.count));
+    if (ballot != null) {
+      ballot.writeTo(out.varint(0));
+    } else {
+      leader.writeTo(single ? out : out.varint(mentions));
     }
   }
 
@@ -133,14 +170,26 @@ public final class Slot {
       return new Slot(noise, Value.read(in));
     }
     Slot slot = new Slot(noise);
-    for (int left = in.count(); left > 0; left--) {
-      Entry entry = slot.ballot.add(Value.read(in), in.varint());
-      entry.link = Link.read(in);
-      slot.terms += noise.term(entry.value, entry.link, entry.count);
-      slot.dissent += Link.dissents(entry.link) ? entry.count : 0;
+    long agreeing = in.varint();
+    if (agreeing > 0) {
+      slot.agree(Value.read(in), agreeing);
+    } else {
+      slot.addUp(Ballot.read(in));
     }
-    slot.leaders = Leaders.of(slot.ballot.leaders());
-    slot.score = slot.terms - slot.leaders.rivalry(slot.mentions(), noise);
     return slot;
+  }
+
+  private void addUp(Ballot read) {
+    ballot = read;
+    leader = ballot.leaders == 0 ? null : ballot.values[0];
+    for (int i = 0; i < ballot.distinct; i++) {
+      mentions += count(i);
+      terms += noise.term(value(i), link(i), count(i));
+      dissent += Link.dissents(link(i)) ? count(i) : 0;
+    }
+    score = terms;
+    for (int rank = 1; rank < ballot.leaders; rank++) {
+      score -= noise.rivalry(link(rank), count(rank), mentions);
+    }
   }
 }

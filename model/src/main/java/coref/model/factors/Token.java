@@ -19,6 +19,11 @@ final class Token {
   }
 
   static boolean isCommon(int token) {
-    return token % 2 == 1;
+    return (token & 1) == 1;
+  }
+
+  /** The weight if the value is common, or else 0. A branch here would be mispredicted. */
+  static long ifCommon(int token, long weight) {
+    return weight & -(token & 1);
   }
 }

@@ -24,15 +24,20 @@ public enum Trait {
     return label;
   }
 
-  /** How a value differs from another, which it does not equal. */
-  public Link compare(Value value, Value leader, boolean person) {
+  /** Whether two values differ in a way that relatives' do. */
+  public boolean areRivals(Value one, Value other, boolean person) {
+    return !one.equals(other) && Link.relation(compare(one, other, person)).isRivalry();
+  }
+
+  /** The {@link Link} of a value to another, which it does not equal. */
+  int compare(Value value, Value leader, boolean person) {
     return switch (this) {
       case NAME ->
           person
-              ? Alignment.comparePersons(value, leader)
-              : Alignment.compareCompanies(value, leader);
-      case BIRTH_DATE -> Codes.compareDates(value, leader);
-      case IDENTIFIER -> Codes.compareIdentifiers(value, leader);
+              ? Alignment.comparePersons(value.wording(), leader.wording())
+              : Alignment.compareCompanies(value.wording(), leader.wording());
+      case BIRTH_DATE -> Codes.compareDates(value.wording(), leader.wording());
+      case IDENTIFIER -> Codes.compareIdentifiers(value.wording(), leader.wording());
       case GENDER, QUALIFIER -> Link.CONFLICT;
     };
   }

@@ -31,8 +31,8 @@ public final class TraitValues {
       case IDENTIFIER ->
           features.identifier() == null ? null : identifier(features.identifier(), weights);
       // Their agreement follows from the name's, so only a conflict counts.
-      case GENDER -> features.gender() == null ? null : new Value(features.gender(), 0);
-      case QUALIFIER -> name.qualifier() == null ? null : new Value(name.qualifier(), 0);
+      case GENDER -> features.gender() == null ? null : code(features.gender(), 0, 0);
+      case QUALIFIER -> name.qualifier() == null ? null : code(name.qualifier(), 0, 0);
     };
   }
 
@@ -84,7 +84,7 @@ public final class TraitValues {
     List<String> words = name.words();
     double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
     double[] nats = rarities(words, weights);
-    if (Value.isDescription(words.size(), name.qualifier() != null)) {
+    if (Wording.isDescription(words.size(), name.qualifier() != null)) {
       // Its rarest words are its least steady ones, so each keeps its own.
       return name(words, nats, whole, false);
     }
@@ -113,15 +113,14 @@ public final class TraitValues {
       units[i] = Value.units(Math.min(most, nats[i]));
       sum += units[i];
     }
-    return new Value(
-        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete);
+    return Value.of(new Wording(
+        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete));
   }
 
   private static Value date(String digits, Weights weights) {
     // A lifetime has only so many years, months and days, however few the fit saw.
     double evenly = digits.length() == 4 ? 5 : digits.length() == 6 ? 7.5 : 11;
-    return new Value(
-        digits, Value.units(Math.min(evenly, rarity(Marks.dateKey(digits), digits, weights))));
+    return code(digits, Math.min(evenly, rarity(Marks.dateKey(digits), digits, weights)), 0);
   }
 
   private static Value identifier(String code, Weights weights) {
@@ -129,9 +128,12 @@ public final class TraitValues {
     Rarities rarities = weights.rarities();
     double whole = rarities.get(Field.token(Marks.IDENTIFIER, code), unlisted);
     double crowd = rarities.get(Marks.series(code), rarities.get(Marks.ANY_SERIES, 0));
-    // Its one word weighs what a near identifier has in common with it.
     double near = Math.max(0, whole - 1.5 * SUREST) * (1 - crowd / Marks.CROWDED);
-    return new Value(new String[] {code}, new int[] {Value.units(near)}, Value.units(whole), false);
+    return code(code, whole, near);
+  }
+
+  private static Value code(String code, double whole, double near) {
+    return Value.of(new Wording(code, Value.units(whole), Value.units(near)));
   }
 
   private static double rarity(String key, String text, Weights weights) {

@@ -4,13 +4,10 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Model;
-import coref.model.features.Name;
-import coref.model.features.Nicknames;
-import java.util.Objects;
 
 /**
- * A value of a slot, with its weights baked in: the words of a name, or a single code. Under one
- * model, equal words have equal weights.
+ * A value of a slot, with its weights baked in: the words of a name, or a single code. Most values
+ * are only counted and written again, so it stays packed until its {@link Wording} is asked for.
  */
 public final class Value implements Comparable<Value> {
   /** Weights are stored in eighths of a nat, so that most fit a byte. */
@@ -19,39 +16,29 @@ public final class Value implements Comparable<Value> {
   /** The score of one stored unit of weight. */
   static final int UNIT = Model.NAT / PER_NAT;
 
-  final String[] words;
-
-  /** For each word, how unlikely it is that a stranger has it too. */
-  final int[] weights;
+  /** Of the packed bytes, and so long that two values with the same are taken to be equal. */
+  final long fingerprint;
 
   /** Of the whole, which may be less than its words' sum. */
   final int weight;
 
-  /** Of a company's name: whether a legal form came with it. */
-  final boolean complete;
+  private final byte[] packed;
+  private final int fullness;
+  private Wording wording;
+  private NameKeys keys;
 
-  /** So long that two values with the same are taken to be equal. */
-  private final long fingerprint;
-
-  /** By word, once it has been asked for. */
-  private int[] letters;
-
-  private String joined;
-
-  Value(String[] words, int[] weights, int weight, boolean complete) {
-    this.words = words;
-    this.weights = weights;
-    this.weight = weight;
-    this.complete = complete;
-    long hash = complete ? 1 : 0;
-    for (String word : words) {
-      hash = Hashes.of(hash, Hashes.of(word));
-    }
-    fingerprint = hash;
+  private Value(byte[] packed, long fingerprint) {
+    this.packed = packed;
+    this.fingerprint = fingerprint;
+    weight = Wording.weight(packed);
+    fullness = Wording.fullness(packed);
   }
 
-  Value(String code, int weight) {
-    this(new String[] {code}, new int[] {weight}, weight, false);
+  static Value of(Wording wording) {
+    byte[] packed = wording.pack();
+    Value value = new Value(packed, Hashes.of(packed));
+    value.wording = wording;
+    return value;
   }
 
   static int units(double nats) {
@@ -62,89 +49,45 @@ public final class Value implements Comparable<Value> {
     return (double) weight / PER_NAT;
   }
 
-  String first() {
-    return words[0];
-  }
-
-  String last() {
-    return words[words.length - 1];
-  }
-
-  /** Whether a company's name is long and has no legal form, as an affiliation. */
-  static boolean isDescription(int words, boolean complete) {
-    return words >= 5 && !complete;
-  }
-
-  boolean isDescription() {
-    return isDescription(words.length, complete);
-  }
-
-  /** The words without spaces. */
-  String joined() {
-    if (joined == null) {
-      joined = String.join("", words);
+  Wording wording() {
+    if (wording == null) {
+      wording = Wording.unpack(packed);
     }
-    return joined;
+    return wording;
   }
 
-  /** A bit for each letter of a word, and the sign bit if it is among the nicknames. */
-  int letters(int word) {
-    if (letters == null) {
-      letters = new int[words.length];
+  /** Of a name: what its mentions' keys are made from. */
+  NameKeys keys(Weights weights) {
+    if (keys == null || keys.weights != weights) {
+      keys = new NameKeys(wording(), weights);
     }
-    if (letters[word] == 0) {
-      int bits = Nicknames.isKnown(words[word]) ? Integer.MIN_VALUE : 0;
-      for (int i = 0; i < words[word].length(); i++) {
-        bits |= 1 << (words[word].charAt(i) % 31);
-      }
-      letters[word] = bits;
-    }
-    return letters[word];
+    return keys;
   }
 
-  /** The weight of the words whose bits are not set. */
-  int weightWithout(int loose) {
-    int sum = 0;
-    for (int i = 0; i < weights.length; i++) {
-      sum += (loose >> i & 1) == 0 ? weights[i] : 0;
-    }
-    return sum;
+  /** Of a date: a number for its year and month. */
+  long month() {
+    return Wording.firstDigits(packed);
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(2L * words.length + (complete ? 1 : 0));
-    for (int i = 0; i < words.length; i++) {
-      out.string(words[i]).varint(weights[i]);
-    }
-    out.varint(weight);
+    out.bytes(packed);
   }
 
+  /** Equal values that a thread reads close together are one object, and are unpacked once. */
   static Value read(ByteReader in) {
-    int header = in.count();
-    int count = Objects.checkIndex(header / 2, Name.MOST_WORDS + 1);
-    String[] words = new String[count];
-    int[] weights = new int[count];
-    for (int i = 0; i < count; i++) {
-      words[i] = in.string();
-      weights[i] = in.count();
-    }
-    return new Value(words, weights, in.count(), header % 2 == 1);
+    byte[] packed = in.bytes();
+    long fingerprint = Hashes.of(packed);
+    Memo memo = Memo.get();
+    Value known = memo.recall(fingerprint);
+    return known != null ? known : memo.remember(new Value(packed, fingerprint));
   }
 
   /** The more telling value first. */
   @Override
   public int compareTo(Value other) {
-    if (words.length != other.words.length) {
-      return other.words.length - words.length;
-    }
-    for (int i = 0; i < words.length; i++) {
-      int order = other.words[i].length() - words[i].length();
-      order = order != 0 ? order : words[i].compareTo(other.words[i]);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return Boolean.compare(other.complete, complete);
+    return fullness != other.fullness
+        ? other.fullness - fullness
+        : Long.compare(fingerprint, other.fingerprint);
   }
 
   @Override
@@ -159,6 +102,6 @@ public final class Value implements Comparable<Value> {
 
   @Override
   public String toString() {
-    return String.join(" ", words);
+    return String.join(" ", wording().words);
   }
 }

@@ -118,7 +118,6 @@ record Lookalikes(double strictness, double identifying) {
   private static boolean differ(Trait trait, Features one, Features other, Weights weights) {
     Value mine = TraitValues.of(trait, one, weights);
     Value theirs = TraitValues.of(trait, other, weights);
-    return !mine.equals(theirs)
-        && trait.compare(mine, theirs, weights.person()).relation().isRivalry();
+    return trait.areRivals(mine, theirs, weights.person());
   }
 }

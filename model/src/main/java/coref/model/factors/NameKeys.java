@@ -1,0 +1,73 @@
+package coref.model.factors;
+
+import coref.model.Hashes;
+import coref.model.factors.Keys.Kind;
+import coref.model.features.Nicknames;
+import coref.model.features.Words;
+import java.util.Arrays;
+
+/** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
+final class NameKeys {
+  final Weights weights;
+  final long wholeKey;
+
+  /** The sounds of the family name or first word, and of the most telling other word. */
+  final long clan;
+
+  final long other;
+
+  /** The clan's key: with the first initial, unless the clan is rare. */
+  final long clanKey;
+
+  /** The other word with the clan's first letters, for when the rest of those are mistyped. */
+  final long beginningKey;
+
+  final long[] rareWordKeys;
+
+  NameKeys(Wording name, Weights weights) {
+    this.weights = weights;
+    boolean person = weights.person();
+    String clanWord = person ? name.last() : name.first();
+    clan = sound(clanWord, weights);
+    other = sound(person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name), weights);
+    long letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
+    beginningKey = Kind.BEGINNING.key(other, letters, weights);
+
+    long[] keys = new long[name.words.length];
+    int count = 0;
+    boolean rare = false;
+    for (String word : name.words) {
+      rare = Keys.isRare(TraitValues.word(word, weights), weights);
+      if (rare) {
+        keys[count++] = Kind.WORD.key(sound(word, weights), 0, weights);
+      }
+    }
+    rareWordKeys = Arrays.copyOf(keys, count);
+    clanKey =
+        rare || !person
+            ? Kind.WORD.key(clan, 0, weights)
+            : Kind.INITIAL.key(clan, name.first().charAt(0), weights);
+    wholeKey = wholeKey(name, weights);
+  }
+
+  /** Alike for either order of a person's names, with or without middle names. */
+  static long wholeKey(Wording name, Weights weights) {
+    long sounds =
+        weights.person()
+            ? Hashes.of(0, sound(name.first(), weights)) + Hashes.of(0, sound(name.last(), weights))
+            : Words.sound(name.joined());
+    return Kind.NAME.key(sounds, 0, weights);
+  }
+
+  private static String heaviestAfterFirst(Wording name) {
+    int heaviest = Math.min(1, name.words.length - 1);
+    for (int i = 2; i < name.words.length; i++) {
+      heaviest = name.weights[i] > name.weights[heaviest] ? i : heaviest;
+    }
+    return name.words[heaviest];
+  }
+
+  private static long sound(String word, Weights weights) {
+    return Words.sound(weights.person() ? Nicknames.formal(word) : word);
+  }
+}
