@@ -91,6 +91,24 @@ public final class ByteReader {
     return (int) ByteWriter.INT.get(buffer, take(4));
   }
 
+  /** Fills an array from an index on, as by {@link #fixed32}. */
+  public void fixed32s(int[] values, int from) {
+    int at = take(Integer.BYTES * (values.length - from));
+    for (int i = from; i < values.length; i++, at += Integer.BYTES) {
+      values[i] = (int) ByteWriter.INT.get(buffer, at);
+    }
+  }
+
+  /** Fills an array of zeros with what {@link ByteWriter#fixed} wrote. */
+  public void fixeds(long[] values, int width) {
+    int at = take(width * values.length);
+    for (int place = 0; place < width; place++) {
+      for (int i = 0; i < values.length; i++) {
+        values[i] |= (buffer[at + i * width + place] & 0xFFL) << (Byte.SIZE * place);
+      }
+    }
+  }
+
   public long[] longs() {
     int count = count();
     Objects.checkFromIndexSize(position, count * 8L, buffer.length);

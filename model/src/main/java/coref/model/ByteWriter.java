@@ -40,6 +40,13 @@ public final class ByteWriter {
     return this;
   }
 
+  /** The lowest {@code width} bytes, of eight at most. */
+  public ByteWriter fixed(long value, int width) {
+    fixed64(value);
+    size -= Long.BYTES - width;
+    return this;
+  }
+
   public ByteWriter fixed32(int value) {
     reserve(4);
     INT.set(buffer, size, value);

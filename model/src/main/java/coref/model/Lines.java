@@ -11,6 +11,8 @@ import java.util.Arrays;
 public final class Lines {
   public static final int MAX_LINE_BYTES = 1 << 20;
 
+  private static final long EACH_BYTE = 0x0101010101010101L;
+
   private final InputStream in;
   private final int maxLineBytes;
   private byte[] buffer = new byte[1 << 16];
@@ -50,14 +52,15 @@ public final class Lines {
     number++;
     start = next;
     int length = 0;
-    while ((start + length < filled || fill()) && buffer[start + length] != '\n') {
-      if (++length > maxLineBytes) {
+    do {
+      length = lineBreak(start + length) - start;
+      if (length > maxLineBytes) {
         throw new BadInputException(
             "the line is over "
                 + maxLineBytes
                 + " bytes; shorten it, or add the missing line breaks");
       }
-    }
+    } while (start + length == filled && fill());
     if (start == filled) {
       return false;
     }
@@ -70,6 +73,23 @@ public final class Lines {
       start += 3;
     }
     return true;
+  }
+
+  /**
+   * The first line break from here on, or the end of what was read. Looks at eight bytes at once.
+   */
+  private int lineBreak(int from) {
+    int at = from;
+    for (; at + Long.BYTES <= filled; at += Long.BYTES) {
+      long others = (long) ByteWriter.LONG.get(buffer, at) ^ ('\n' * EACH_BYTE);
+      if (((others - EACH_BYTE) & ~others & (EACH_BYTE << 7)) != 0) {
+        break;
+      }
+    }
+    while (at < filled && buffer[at] != '\n') {
+      at++;
+    }
+    return at;
   }
 
   private boolean startsWithByteOrderMark() {

@@ -1,9 +1,7 @@
 package coref.model;
 
-import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * One place where a record names a person or a company. Two mentions are equal exactly if they have
@@ -37,18 +35,14 @@ public record Mention(
   }
 
   public Mention {
-    attrs = sorted(attrs);
-    extra = sorted(extra);
+    attrs = Attributes.of(attrs);
+    extra = Attributes.of(extra);
   }
 
   /** A first revision with no unknown fields. */
   public Mention(
       String id, String doc, Type type, String name, Map<String, String> attrs, String context) {
     this(id, doc, type, name, attrs, context, 0, Map.of());
-  }
-
-  private static Map<String, String> sorted(Map<String, String> map) {
-    return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(map));
   }
 
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */
@@ -58,11 +52,11 @@ public record Mention(
     if (doc != null) {
       out.string(doc);
     }
-    write(attrs, out);
+    Attributes.of(attrs).writeTo(out);
     if (context != null) {
       out.string(context);
     }
-    write(extra, out);
+    Attributes.of(extra).writeTo(out);
   }
 
   public static Mention readFrom(ByteReader in) {
@@ -71,10 +65,10 @@ public record Mention(
     long revision = in.signed();
     String name = in.string();
     String doc = (flags & 2) == 0 ? null : in.string();
-    Map<String, String> attrs = readMap(in);
+    Map<String, String> attrs = Attributes.readFrom(in);
     String context = (flags & 4) == 0 ? null : in.string();
     Type type = (flags & 1) == 0 ? Type.PERSON : Type.COMPANY;
-    return new Mention(id, doc, type, name, attrs, context, revision, readMap(in));
+    return new Mention(id, doc, type, name, attrs, context, revision, Attributes.readFrom(in));
   }
 
   /** The type in the binary form, without decoding the rest. */
@@ -83,16 +77,11 @@ public record Mention(
     return (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
   }
 
-  private static void write(Map<String, String> map, ByteWriter out) {
-    out.varint(map.size());
-    map.forEach((key, value) -> out.string(key).string(value));
-  }
-
-  private static Map<String, String> readMap(ByteReader in) {
-    Map<String, String> map = new TreeMap<>();
-    for (int left = in.count(); left > 0; left--) {
-      map.put(in.string(), in.string());
-    }
-    return map;
+  /** The id, type and name in the binary form, as a mention that has nothing else. */
+  static Mention readHead(ByteReader in) {
+    String id = in.string();
+    Type type = (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
+    in.signed();
+    return new Mention(id, null, type, in.string(), Map.of(), null);
   }
 }

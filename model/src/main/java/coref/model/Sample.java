@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * A bounded view of a corpus, to fit a model on. It depends on the set of mentions offered, not on
@@ -50,6 +51,16 @@ public final class Sample {
   }
 
   public void offer(Mention mention) {
+    offer(mention, () -> mention);
+  }
+
+  /** Offers a mention in its binary form, of which no more is decoded than the sample needs. */
+  public void offer(byte[] mention) {
+    offer(
+        Mention.readHead(new ByteReader(mention)), () -> Mention.readFrom(new ByteReader(mention)));
+  }
+
+  private void offer(Mention mention, Supplier<Mention> whole) {
     offered[mention.type().ordinal()]++;
     // Shards are ranges of the id's hash, and must not be ranges of this one.
     long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
@@ -60,7 +71,7 @@ public final class Sample {
             Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
     if (uniform.wants(id) || clans.wants(clan)) {
       ByteWriter out = new ByteWriter();
-      trimmed(mention).writeTo(out);
+      trimmed(whole.get()).writeTo(out);
       if (out.size() <= MOST_BYTES) {
         byte[] bytes = out.toBytes();
         uniform.offer(id, 0, bytes);

@@ -132,6 +132,42 @@ public final class Summary {
     return sameType(other) ? scoreWith(other, 1) - score - other.score : NEVER;
   }
 
+  /**
+   * The {@link #gain} if that reaches {@code floor}, and otherwise any number below the floor. Most
+   * pairs that a search tries are far below, and their commonest values show that at a fraction of
+   * the cost. That is a judgement and no bound: very seldom it overlooks a gain.
+   */
+  public long gainAbove(Summary other, long floor) {
+    if (other.size > size) {
+      return other.gainAbove(this, floor);
+    }
+    if (other.size == 0 || !sameType(other) || (ties != null && other.ties != null)) {
+      return gain(other);
+    }
+    long gain = prior(size + other.size) - prior(size) - prior(other.size);
+    gain +=
+        circumstances.scoreWith(other.circumstances, 1)
+            - circumstances.score()
+            - other.circumstances.score();
+    long hope = gain;
+    for (int t = 0; t < TRAITS; t++) {
+      hope += has(t) && other.has(t) ? slots[t].gainAtBest(other.slots[t]) : 0;
+    }
+    // The name is the dearest to compare, and so the last.
+    for (int t = TRAITS - 1; t >= 0 && hope >= floor; t--) {
+      hope -= has(t) && other.has(t) ? slots[t].lossByRivalry(other.slots[t]) : 0;
+    }
+    if (hope < floor) {
+      return hope;
+    }
+    for (int t = 0; t < TRAITS; t++) {
+      if (has(t) && other.has(t)) {
+        gain += slots[t].scoreWith(other.slots[t], 1) - slots[t].score() - other.slots[t].score();
+      }
+    }
+    return gain;
+  }
+
   /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
   public long hold(Summary part) {
     return score - scoreWith(part, -1) - part.score;
@@ -156,7 +192,7 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score = prior(size) + circumstances.shared() + circumstances.spread() + decided();
+    score = prior(size) + circumstances.score() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }

@@ -246,6 +246,7 @@ class ModelTest {
         "Mr",
         "Ltd",
         "🙂",
+        "½",
         "ᏣᎳᎩ",
         "a b c d e f g h i j k l m n o p q r s t u v w x y z",
         "Jr, Sr"

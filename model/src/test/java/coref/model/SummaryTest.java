@@ -140,6 +140,44 @@ class SummaryTest {
   }
 
   @Test
+  void aGainAboveAFloorIsExactAndHardlyEverOverlooked() {
+    // It is a rate, so the households are always the same ones.
+    List<Mention> people =
+        new Register(2)
+            .households(100).stream().filter(m -> m.type() == Mention.Type.PERSON).toList();
+    int gains = 0;
+    int overlooked = 0;
+    for (int i = 0; i + 12 < people.size(); i++) {
+      Summary one = Register.sum(MODEL, people.subList(i, i + 1 + i % 2));
+      for (int j = i + 2; j < i + 10; j++) {
+        Summary other = Register.sum(MODEL, people.subList(j, j + 1 + j % 2));
+        long floor = (j % 5 - 2L) * Model.NAT;
+        long gain = one.gain(other);
+        long above = one.gainAbove(other, floor);
+        assertThat(above < floor || above == gain).isTrue();
+        gains += gain >= floor ? 1 : 0;
+        overlooked += gain >= floor && above < floor ? 1 : 0;
+      }
+    }
+    assertThat(overlooked).isLessThan(gains / 50);
+  }
+
+  @Test
+  void aLargeEntityWithManyRareValuesForgetsThemAgain() {
+    List<Mention> inside = jumble(Mention.Type.PERSON, 3000);
+    Summary entity = Register.sum(MODEL, inside);
+    while (inside.size() > 1) {
+      List<Mention> leaving = inside.subList(inside.size() * 2 / 3, inside.size());
+      leaving.forEach(mention -> entity.remove(MODEL.summarize(mention)));
+      entity.add(Register.sum(MODEL, leaving));
+      entity.remove(Register.sum(MODEL, leaving));
+      leaving.clear();
+      assertThat(entity.score()).isEqualTo(Register.sum(MODEL, inside).score());
+    }
+    assertThat(bytes(entity)).isEqualTo(bytes(Register.sum(MODEL, inside)));
+  }
+
+  @Test
   void oneMentionScoresZeroAndKeepsItsKeysInAHundredBytes() {
     for (Mention mention : register.households(30)) {
       Summary summary = MODEL.summarize(mention);

@@ -105,8 +105,9 @@ record Score(Context context) implements Stage {
 
   private static Prospect prospect(Side host, Side visitor, Offer.Copy copy, Effort effort) {
     effort.score(Math.min(host.summary.size(), visitor.summary.size()));
-    long gain = host.summary.gain(visitor.summary);
     long[] keys = copy.keys();
+    long floor = !copy.close() ? 0 : keys.length == 1 ? -HOPELESS : -NEAR;
+    long gain = host.summary.gainAbove(visitor.summary, floor);
     Prospect merge = new Prospect(keys[0], gain, gain > -NEAR && copy.close());
     if (gain > 0 || !copy.close() || (keys.length == 1 && gain < -HOPELESS)) {
       return merge;
@@ -142,7 +143,7 @@ record Score(Context context) implements Stage {
         if (isWorthTrying(parts) && tried.add(parts)) {
           SubEntity leaving = subEntities.computeIfAbsent(parts, this::subEntity);
           effort.score(Math.min(leaving.summary.size(), other.summary.size()));
-          long gain = other.summary.gain(leaving.summary);
+          long gain = other.summary.gainAbove(leaving.summary, 0);
           best = best.or(new Prospect(keys[i], gain > 0 ? gain - leaving.held : 0, gain > 0));
         }
       }

@@ -1,6 +1,5 @@
 package coref.inference.rounds;
 
-import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -16,7 +15,7 @@ record Survey() implements Stage {
     shard.scan(
         Tables.MENTIONS,
         (handle, row) -> {
-          sample.offer(Lookup.mentionOf(row));
+          sample.offer(row);
           return true;
         });
     tally.note(sample.toBytes());

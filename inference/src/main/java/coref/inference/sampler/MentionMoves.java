@@ -1,6 +1,7 @@
 package coref.inference.sampler;
 
 import coref.inference.sampler.OwnedEntities.Entity;
+import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -14,6 +15,9 @@ import java.util.SplittableRandom;
  */
 record MentionMoves(
     OwnedEntities entities, Candidates candidates, SplittableRandom random, Effort effort) {
+
+  /** At a temperature of 1, a place that loses this much is never proposed. */
+  private static final long HOPELESS = 7L * Model.NAT;
 
   boolean propose(int part, double temperature, Move move) {
     IntList moving = IntList.of(part);
@@ -31,10 +35,15 @@ record MentionMoves(
       effort.score(summary.size());
     }
     long[] gains = new long[alone + 1];
+    long floor = temperature == 0 ? Math.max(0, held) : (long) (-HOPELESS * temperature);
     for (int place = 0; place < alone; place++) {
-      gains[place] = place == present ? held : gain(places.get(place), summary);
+      gains[place] = place == present ? held : gainAbove(floor, places.get(place), summary);
+      floor = temperature == 0 ? Math.max(floor, gains[place]) : floor;
     }
     int chosen = temperature == 0 ? best(gains, present) : draw(gains, present, temperature);
+    if (chosen != alone && gains[chosen] < floor) {
+      return false;
+    }
     double ratio =
         temperature == 0
             ? 0
@@ -45,9 +54,9 @@ record MentionMoves(
     return true;
   }
 
-  private long gain(Entity place, Summary summary) {
+  private long gainAbove(long floor, Entity place, Summary summary) {
     effort.score(Math.min(summary.size(), place.summary.size()));
-    return place.summary.gain(summary);
+    return place.summary.gainAbove(summary, floor);
   }
 
   private static int best(long[] gains, int present) {

@@ -52,9 +52,10 @@ record MergesAndSplits(
   /** Proposes the best merge of the entity with one of its candidates. */
   boolean proposeBestMerge(Entity entity, Move move) {
     Entity best = null;
-    long most = Long.MIN_VALUE;
+    long most = 0;
     for (Entity other : candidates.of(entity)) {
-      long gain = gain(entity, other);
+      effort.score(Math.min(entity.summary.size(), other.summary.size()));
+      long gain = entity.summary.gainAbove(other.summary, most);
       if (gain > most) {
         most = gain;
         best = other;

@@ -87,7 +87,7 @@ record SubEntityMoves(
     for (Entity place : places) {
       if (place != home) {
         effort.score(Math.min(summary.size(), place.summary.size()));
-        long gain = place.summary.gain(summary);
+        long gain = place.summary.gainAbove(summary, best);
         if (gain > best) {
           best = gain;
           target = place;

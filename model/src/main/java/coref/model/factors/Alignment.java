@@ -67,7 +67,9 @@ final class Alignment {
 
   private int link(Relation leftover) {
     int whole = Math.min(name.weight, leader.weight);
-    if (leftover.isRivalry() && name.length() == leader.length() && name.joined().equals(leader.joined())) {
+    if (leftover.isRivalry()
+        && name.length() == leader.length()
+        && name.joined().equals(leader.joined())) {
       // A space is out of place.
       return Link.of(Relation.TYPO, whole);
     }
@@ -115,7 +117,9 @@ final class Alignment {
     for (int i = 0; i < name.words.length; i++) {
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        if (nameLetters[i] == leaderLetters[j] && name.words[i].equals(leader.words[j]) && mayPair(i, j)) {
+        if (nameLetters[i] == leaderLetters[j]
+            && name.words[i].equals(leader.words[j])
+            && mayPair(i, j)) {
           pair(1 << i, 1 << j);
           break;
         }

@@ -5,27 +5,46 @@ import coref.model.ByteWriter;
 import java.util.Arrays;
 
 /**
- * Tokens, each with how many mentions hold it and the sum of the weights that they give it. The
- * tokens lie side by side, to be gone through quickly, and are indexed once one is looked up. A
- * token that nobody holds any more keeps its position until there are many such.
+ * Tokens, each with how many mentions hold it and the sum of the weights that they give it.
+ *
+ * <p>Most bags are read from a row, asked about one mention's tokens, and dropped. So the tokens
+ * lie in order, just as they are stored, and there is no index to build. A token that nobody holds
+ * any more keeps its position for a while. A large bag has a small one for its new tokens, so that
+ * it need not shift all the others for each.
  */
 final class Bag {
   /** A tally is a count in the high bits and a sum of weights in the low ones. */
   private static final int SUM_BITS = 36;
 
-  private static final int SCATTER = 0x9E3779B9;
+  private static final int LARGE = 1024;
 
   private int[] tokens;
   private long[] tallies;
   private int size;
   private int unheld;
 
-  /** Open addressing, at most half full. Each cell is a position plus one, or 0. */
-  private int[] index;
+  /** A bit for each token that is a field's number. Those come first. */
+  private long fields;
+
+  /** Null, or tokens that are not among the others. */
+  private Bag recent;
 
   Bag(int capacity) {
     tokens = new int[capacity];
     tallies = new long[capacity];
+  }
+
+  /** Of one mention. Each entry is a token above a weight; a repeated token counts once. */
+  static Bag of(long[] entries, int count) {
+    Arrays.sort(entries, 0, count);
+    Bag bag = new Bag(count);
+    for (int i = 0; i < count; i++) {
+      int token = (int) (entries[i] >> 32);
+      if (i == 0 || token != bag.tokens[bag.size - 1]) {
+        bag.append(token, tally(1, (int) entries[i]));
+      }
+    }
+    return bag;
   }
 
   static long tally(long count, long sum) {
@@ -42,12 +61,33 @@ final class Bag {
 
   /** A copy, with room for the new tokens of a mention or two. */
   Bag copy() {
-    Bag copy = new Bag(size + 24);
+    Bag copy = new Bag(tidy().size + 24);
     System.arraycopy(tokens, 0, copy.tokens, 0, size);
     System.arraycopy(tallies, 0, copy.tallies, 0, size);
     copy.size = size;
-    copy.unheld = unheld;
+    copy.fields = fields;
     return copy;
+  }
+
+  /** Gives a position to each token that is held, and to no other. Returns this. */
+  Bag tidy() {
+    if (recent != null) {
+      Bag others = recent.tidy();
+      recent = null;
+      insert(others);
+    }
+    if (unheld > 0) {
+      int positions = size;
+      size = 0;
+      unheld = 0;
+      fields = 0;
+      for (int i = 0; i < positions; i++) {
+        if (tallies[i] != 0) {
+          append(tokens[i], tallies[i]);
+        }
+      }
+    }
+    return this;
   }
 
   /** How many positions. */
@@ -55,129 +95,128 @@ final class Bag {
     return size;
   }
 
+  /** How many of the first positions are those of fields. */
+  int fields() {
+    return Long.bitCount(fields);
+  }
+
   int tokenAt(int position) {
     return tokens[position];
   }
 
-  /** Zero if no mention holds the token. */
   long tallyAt(int position) {
     return tallies[position];
   }
 
   /** Zero if no mention holds the token. */
   long tallyOf(int token) {
-    int cell = cellOf(token);
-    return index[cell] == 0 ? 0 : tallies[index[cell] - 1];
+    int position = find(token);
+    return position >= 0 ? tallies[position] : recent == null ? 0 : recent.tallyOf(token);
   }
 
-  /** Adds to a token's tally, or takes from it. Returns what it was. */
-  long add(int token, long change) {
-    if (size == tokens.length) {
-      makeRoom();
+  /** Adds a tidy bag (sign 1), or takes it away (sign -1). */
+  void add(Bag other, int sign) {
+    Bag absent = null;
+    for (int i = 0; i < other.size; i++) {
+      int position = find(other.tokens[i]);
+      if (position >= 0) {
+        unheld -= tallies[position] == 0 ? 1 : 0;
+        tallies[position] += sign * other.tallies[i];
+        unheld += tallies[position] == 0 ? 1 : 0;
+      } else {
+        absent = absent == null ? new Bag(other.size - i) : absent;
+        absent.append(other.tokens[i], other.tallies[i]);
+      }
     }
-    int cell = cellOf(token);
-    if (index[cell] == 0) {
-      tokens[size] = token;
-      tallies[size] = 0;
-      index[cell] = ++size;
-      unheld++;
+    if (absent != null && size < LARGE && recent == null) {
+      insert(absent);
+    } else if (absent != null) {
+      recent = recent == null ? new Bag(0) : recent;
+      recent.add(absent, sign);
     }
-    int position = index[cell] - 1;
-    long before = tallies[position];
-    tallies[position] += change;
-    unheld += (tallies[position] == 0 ? 1 : 0) - (before == 0 ? 1 : 0);
-    return before;
+    // At about the root of the size, shifting the recent tokens costs as much as taking them in.
+    if (2 * unheld > size || (recent != null && (long) recent.size * recent.size > 16L * size)) {
+      tidy();
+    }
   }
 
-  /** Adds a token that is new, to a bag that has room and was never looked into. */
-  void append(int token, long tally) {
+  private void append(int token, long tally) {
+    fields |= Token.isField(token) ? 1L << token : 0;
     tokens[size] = token;
     tallies[size++] = tally;
   }
 
-  /** Drops the tokens that nobody holds, if they are most. */
-  void tidy() {
-    if (2 * unheld > size) {
-      makeRoom();
+  /** Merges in tokens that are not here, from the highest down. */
+  private void insert(Bag absent) {
+    int count = absent.size;
+    if (size + count > tokens.length) {
+      tokens = Arrays.copyOf(tokens, size + count + size / 2);
+      tallies = Arrays.copyOf(tallies, tokens.length);
     }
-  }
-
-  private void makeRoom() {
-    int[] oldTokens = tokens;
-    long[] oldTallies = tallies;
-    int oldSize = size;
-    tokens = new int[Math.max(32, 2 * (size - unheld))];
-    tallies = new long[tokens.length];
-    size = 0;
-    unheld = 0;
-    index = null;
-    for (int i = 0; i < oldSize; i++) {
-      if (oldTallies[i] != 0) {
-        append(oldTokens[i], oldTallies[i]);
+    int from = size - 1;
+    for (int next = count - 1; next >= 0; next--) {
+      for (; from >= 0 && tokens[from] > absent.tokens[next]; from--) {
+        tokens[from + next + 1] = tokens[from];
+        tallies[from + next + 1] = tallies[from];
       }
+      tokens[from + next + 1] = absent.tokens[next];
+      tallies[from + next + 1] = absent.tallies[next];
     }
+    size += count;
+    fields |= absent.fields;
   }
 
-  /** The cell that leads to the token, or else the free one where it would go. */
-  private int cellOf(int token) {
-    if (index == null) {
-      buildIndex();
+  /** The token's position, or -1. The binary search has no branch to mispredict. */
+  private int find(int token) {
+    if (Token.isField(token)) {
+      return (fields >> token & 1) == 0 ? -1 : Long.bitCount(fields & ((1L << token) - 1));
     }
-    int[] cells = index;
-    int cell = token * SCATTER >>> Integer.numberOfLeadingZeros(cells.length - 1);
-    while (cells[cell] != 0 && tokens[cells[cell] - 1] != token) {
-      cell = (cell + 1) & (cells.length - 1);
+    int position = fields();
+    for (int left = size - position; left > 1; left -= left >> 1) {
+      position += (left >> 1) & ((tokens[position + (left >> 1)] - token - 1) >> 31);
     }
-    return cell;
-  }
-
-  private void buildIndex() {
-    int[] cells = new int[4 * Integer.highestOneBit(tokens.length + 8)];
-    int shift = Integer.numberOfLeadingZeros(cells.length - 1);
-    for (int position = 0; position < size; position++) {
-      int cell = tokens[position] * SCATTER >>> shift;
-      while (cells[cell] != 0) {
-        cell = (cell + 1) & (cells.length - 1);
-      }
-      cells[cell] = position + 1;
-    }
-    index = cells;
+    return position < size && tokens[position] == token ? position : -1;
   }
 
   /**
-   * Equal bags write equal bytes: how many fields and how many values, then the tokens in order. A
-   * field takes a byte and a value four. The lowest bit of its sum says if a count follows.
+   * Equal bags write equal bytes: the fields' bits; how many values, and their tokens in four bytes
+   * each; how many bits the sums and the counts need; all tallies, in as many bytes as that makes.
    */
-  void writeTo(ByteWriter out, boolean single) {
-    long[] order = new long[size - unheld];
-    int fields = 0;
-    for (int i = 0, held = 0; i < size; i++) {
-      if (tallies[i] != 0) {
-        order[held++] = (long) tokens[i] << 32 | i;
-        fields += Token.isField(tokens[i]) ? 1 : 0;
-      }
+  void writeTo(ByteWriter out) {
+    tidy();
+    out.varint(fields).varint(size - fields());
+    for (int i = fields(); i < size; i++) {
+      out.fixed32(tokens[i]);
     }
-    Arrays.sort(order);
-    out.varint(fields).varint(order.length - fields);
-    for (long entry : order) {
-      int token = tokens[(int) entry];
-      long tally = tallies[(int) entry];
-      (Token.isField(token) ? out.varint(token) : out.fixed32(token))
-          .varint(single ? sum(tally) : sum(tally) << 1 | (count(tally) > 1 ? 1 : 0));
-      if (count(tally) > 1) {
-        out.varint(count(tally));
-      }
+    long all = 0;
+    for (int i = 0; i < size; i++) {
+      all |= tallies[i] - tally(1, 0);
+    }
+    int sumBits = Long.SIZE - Long.numberOfLeadingZeros(sum(all));
+    int countBits = Long.SIZE - Long.numberOfLeadingZeros(count(all));
+    out.varint(countBits << 6 | sumBits);
+    for (int i = 0; i < size; i++) {
+      out.fixed(
+          (count(tallies[i]) - 1) << sumBits | sum(tallies[i]), (sumBits + countBits + 7) / 8);
     }
   }
 
-  static Bag read(ByteReader in, boolean single) {
-    int fields = in.items();
-    int size = fields + in.items();
-    Bag bag = new Bag(size);
-    for (int i = 0; i < size; i++) {
-      int token = i < fields ? in.count() : in.fixed32();
-      long sum = in.varint();
-      bag.append(token, single ? tally(1, sum) : tally(sum % 2 == 0 ? 1 : in.varint(), sum >> 1));
+  static Bag read(ByteReader in) {
+    long fields = in.varint();
+    Bag bag = new Bag(Long.bitCount(fields) + in.items());
+    bag.fields = fields;
+    bag.size = bag.tokens.length;
+    int position = 0;
+    for (; fields != 0; fields &= fields - 1) {
+      bag.tokens[position++] = Long.numberOfTrailingZeros(fields);
+    }
+    in.fixed32s(bag.tokens, position);
+    int bits = in.count();
+    int sumBits = bits & 63;
+    in.fixeds(bag.tallies, (sumBits + (bits >> 6) + 7) / 8);
+    for (int i = 0; i < bag.size; i++) {
+      long packed = bag.tallies[i];
+      bag.tallies[i] = tally((packed >>> sumBits) + 1, packed & ((1L << sumBits) - 1));
     }
     return bag;
   }

@@ -142,7 +142,10 @@ final class Ballot {
     int[] order = new int[distinct];
     Arrays.setAll(order, i -> i);
     IntArrays.quickSort(
-        order, leaders, distinct, (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]));
+        order,
+        leaders,
+        distinct,
+        (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]));
     out.varint(distinct);
     for (int i : order) {
       values[i].writeTo(out);

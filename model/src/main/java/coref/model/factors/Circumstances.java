@@ -43,6 +43,7 @@ public final class Circumstances {
 
   private long rare;
   private long unshared;
+  private long score;
 
   /** Those of no mentions. */
   public Circumstances() {}
@@ -51,18 +52,17 @@ public final class Circumstances {
     this.bag = bag;
     this.mentions = mentions;
     this.ambiguity = ambiguity;
-    for (int i = 0; i < bag.size(); i++) {
-      int token = bag.tokenAt(i);
+    for (int i = 0; i < bag.fields() && mentions > 1; i++) {
+      unshared += Bag.sum(bag.tallyAt(i)) * Value.UNIT - mean(bag.tallyAt(i));
+    }
+    for (int i = bag.fields(); i < bag.size(); i++) {
       long sum = Bag.sum(bag.tallyAt(i)) * Value.UNIT;
       long mean = mentions == 1 ? sum : mean(bag.tallyAt(i));
-      if (Token.isField(token)) {
-        unshared += sum - mean;
-      } else {
-        total += sum;
-        common += Token.ifCommon(token, mean);
-        rare += mean - Token.ifCommon(token, mean);
-      }
+      total += sum;
+      common += Token.ifCommon(bag.tokenAt(i), mean);
+      rare += mean - Token.ifCommon(bag.tokenAt(i), mean);
     }
+    score = shared() + spread(mentions, ambiguity, total, common, rare);
   }
 
   /** The terms for shared and unshared values. */
@@ -71,7 +71,11 @@ public final class Circumstances {
   }
 
   public long spread() {
-    return spread(mentions, ambiguity, total, common, rare);
+    return score - shared();
+  }
+
+  public long score() {
+    return score;
   }
 
   private static long spread(long mentions, long ambiguity, long total, long common, long rare) {
@@ -91,22 +95,26 @@ public final class Circumstances {
 
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(Circumstances other, int sign) {
-    return mentions == 0 ? other.shared() + other.spread() : change(other, sign, false);
+    return mentions == 0 || other.mentions == 0 ? score + other.score : change(other, sign, false);
   }
 
   /** Adds the other's values (sign 1) or takes them away (sign -1). */
   public void add(Circumstances other, int sign) {
-    if (mentions > 0) {
-      change(other, sign, true);
+    if (other.mentions == 0) {
       return;
     }
-    bag = other.mentions == 0 ? null : other.bag.copy();
+    if (mentions > 0) {
+      score = change(other, sign, true);
+      return;
+    }
+    bag = other.bag.copy();
     mentions = other.mentions;
     ambiguity = other.ambiguity;
     total = other.total;
     common = other.common;
     rare = other.rare;
     unshared = other.unshared;
+    score = other.score;
   }
 
   /** The sums of two sets add up, but for the tokens that both hold. Returns the new score. */
@@ -114,21 +122,14 @@ public final class Circumstances {
     long sharedFields = 0;
     long sharedValues = 0;
     long sharedCommon = 0;
-    Bag theirs = other.bag;
-    for (int i = 0; other.mentions > 0 && i < theirs.size(); i++) {
-      int token = theirs.tokenAt(i);
-      long tally = theirs.tallyAt(i);
-      long before = keep ? bag.add(token, sign * tally) : bag.tallyOf(token);
-      long rest = sign > 0 ? before : before - tally;
-      if (rest != 0) {
-        long once = mean(rest) + mean(tally) - mean(rest + tally);
-        if (Token.isField(token)) {
-          sharedFields += once;
-        } else {
-          sharedValues += once;
-          sharedCommon += Token.ifCommon(token, once);
-        }
-      }
+    Bag theirs = other.bag.tidy();
+    for (int i = 0; i < theirs.fields(); i++) {
+      sharedFields += overlap(theirs.tokenAt(i), theirs.tallyAt(i), sign);
+    }
+    for (int i = theirs.fields(); i < theirs.size(); i++) {
+      long overlap = overlap(theirs.tokenAt(i), theirs.tallyAt(i), sign);
+      sharedValues += overlap;
+      sharedCommon += Token.ifCommon(theirs.tokenAt(i), overlap);
     }
     long newMentions = mentions + sign * other.mentions;
     long newAmbiguity = ambiguity + sign * other.ambiguity;
@@ -143,34 +144,36 @@ public final class Circumstances {
       common = newCommon;
       rare = newRare;
       unshared = newUnshared;
-      bag.tidy();
+      bag.add(theirs, sign);
     }
     long spread = spread(newMentions, newAmbiguity, newTotal, newCommon, newRare);
     return newTotal - newCommon - newRare - newUnshared + spread;
   }
 
+  /** By how much a token weighs less in a union than in its two parts, of which one is given. */
+  private long overlap(int token, long tally, int sign) {
+    long rest = bag.tallyOf(token) - (sign > 0 ? 0 : tally);
+    return rest == 0 ? 0 : mean(rest) + mean(tally) - mean(rest + tally);
+  }
+
   /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
   private static long mean(long tally) {
-    return (long) ((double) (Bag.sum(tally) * Value.UNIT) / Math.max(1, Bag.count(tally)));
+    return (long) ((double) (Bag.sum(tally) * Value.UNIT) / Bag.count(tally));
   }
 
   /** The tokens of at most so many values, the heaviest first. */
   int[] heaviest(int most) {
     long[] ranked = new long[most];
-    int count = 0;
-    for (int i = 0; i < bag.size(); i++) {
-      if (!Token.isField(bag.tokenAt(i)) && bag.tallyAt(i) != 0) {
-        long entry = Bag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
-        // One pass of an insertion sort, without branches.
-        for (int at = 0; at < most; at++) {
-          long heavier = Math.max(entry, ranked[at]);
-          entry = Math.min(entry, ranked[at]);
-          ranked[at] = heavier;
-        }
-        count++;
+    for (int i = bag.tidy().fields(); i < bag.size(); i++) {
+      long entry = Bag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
+      // One pass of an insertion sort, without branches.
+      for (int at = 0; at < most; at++) {
+        long excess = (entry - ranked[at]) & ((ranked[at] - entry) >> 63);
+        ranked[at] += excess;
+        entry -= excess;
       }
     }
-    int[] tokens = new int[Math.min(most, count)];
+    int[] tokens = new int[Math.min(most, bag.size() - bag.fields())];
     for (int i = 0; i < tokens.length; i++) {
       tokens[i] = (int) ranked[i];
     }
@@ -178,11 +181,11 @@ public final class Circumstances {
   }
 
   public void writeTo(ByteWriter out) {
-    bag.writeTo(out, mentions == 1);
+    bag.writeTo(out);
     out.varint(ambiguity);
   }
 
   public static Circumstances read(ByteReader in, long mentions) {
-    return new Circumstances(Bag.read(in, mentions == 1), mentions, in.varint());
+    return new Circumstances(Bag.read(in), mentions, in.varint());
   }
 }

@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import coref.model.Model;
 import coref.model.features.Field;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -63,7 +64,7 @@ public final class FieldValues {
     }
     for (double nats : evidence) {
       sum += nats;
-      rarest = Math.max(rarest, nats);
+      rarest = nats > rarest ? nats : rarest;
     }
     double most = field.shape() == Field.Shape.VALUE ? PARTS_OF_A_VALUE : ITEMS_OR_WORDS;
     worth =
@@ -79,11 +80,11 @@ public final class FieldValues {
       tokens += 1 + Math.min(MOST_TOKENS, all[f].tokens.length);
     }
     double independent = independentShare(all);
-    Bag bag = new Bag(tokens);
+    LongArrayList entries = new LongArrayList(tokens);
     for (FieldValues field : all) {
-      field.addTo(bag, independent, weights.unique() - FEW);
+      field.addTo(entries, independent, weights.unique() - FEW);
     }
-    return new Circumstances(bag, 1, ambiguity);
+    return new Circumstances(Bag.of(entries.elements(), entries.size()), 1, ambiguity);
   }
 
   /** In nats: what a mention's fields can earn at most. */
@@ -121,24 +122,18 @@ public final class FieldValues {
     return together / apart;
   }
 
-  private void addTo(Bag bag, double independent, double commonBelow) {
+  private void addTo(LongArrayList entries, double independent, double commonBelow) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
     if (Value.units(miss) > 0) {
-      addOnce(bag, learned.number(), Value.units(miss));
+      entries.add((long) learned.number() << 32 | Value.units(miss));
     }
+    double perNat = (independent * worth + miss) / sum;
     for (int t = 0; t < tokens.length; t++) {
-      int weight = Value.units((independent * worth + miss) * evidence[t] / sum);
+      int weight = evidence[t] == 0 ? 0 : Value.units(perNat * evidence[t]);
       if (weight >= LIGHTEST) {
-        addOnce(bag, Token.ofValue(tokens[t], rarities[t] < commonBelow), weight);
+        entries.add((long) Token.ofValue(tokens[t], rarities[t] < commonBelow) << 32 | weight);
       }
-    }
-  }
-
-  /** Two keys that mean the same may bring the same token. */
-  private static void addOnce(Bag bag, int token, int weight) {
-    if (bag.tallyOf(token) == 0) {
-      bag.add(token, Bag.tally(1, weight));
     }
   }
 }

@@ -2,8 +2,9 @@ package coref.model.factors;
 
 /**
  * What one value says about being a form of another. A search makes tens of millions of links, so
- * each is sixteen bits of an int: its {@link Relation}; the worst relation on the way from the other
- * value to the commonest one; and the evidence that the two have in common, in {@link Value#UNIT}s.
+ * each is sixteen bits of an int: its {@link Relation}; the worst relation on the way from the
+ * other value to the commonest one; and the evidence that the two have in common, in {@link
+ * Value#UNIT}s.
  */
 final class Link {
   static final int BITS = 16;

@@ -53,6 +53,14 @@ public record Noise(
         : repeats + score(link) - (count - 1) * again[Link.worst(link).ordinal()];
   }
 
+  /** What two sets gain by a merge if all their mentions give one value. */
+  long gainOfAgreeing(Value value, long some, long others) {
+    return (long) value.weight * Value.UNIT
+        + proof(value, some + others)
+        - proof(value, some)
+        - proof(value, others);
+  }
+
   /**
    * A large entity may repeat a typo, but not in a quarter of its mentions. The cost grows with the
    * root of the count, as do the values that two relatives come to share.
@@ -62,7 +70,8 @@ public record Noise(
       return 0;
     }
     double share = Math.min(1, count / (NO_ACCIDENT * mentions));
-    return Math.round(rivalry[Link.relation(link).ordinal()] * (Math.sqrt((double) count) - 1) * share);
+    return Math.round(
+        rivalry[Link.relation(link).ordinal()] * (Math.sqrt((double) count) - 1) * share);
   }
 
   /**

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * only the values that it touches.
  */
 public final class Slot {
+  /** More than any merge gains. */
+  private static final long ANYTHING = 1L << 48;
+
   final Noise noise;
 
   /** The commonest value; null if none is common. */
@@ -68,6 +71,51 @@ public final class Slot {
     return isUnanimousWith(other)
         ? noise.term(leader, Link.NONE, mentions + sign * other.mentions)
         : Memo.get().election.score(this, other, sign);
+  }
+
+  /**
+   * About the most that a merge could gain: a shared value once, and back what one side pays for a
+   * difference that the other explains, or has paid for already.
+   */
+  public long gainAtBest(Slot other) {
+    if (leader == null || other.leader == null) {
+      return ANYTHING;
+    }
+    Value heavier = leader.weight > other.leader.weight ? leader : other.leader;
+    long refund =
+        ballot == null && other.ballot == null ? 0 : noise.first()[Relation.TYPO.ordinal()];
+    return noise.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
+  }
+
+  /** By how much a merge falls short of {@link #gainAtBest}, if the sides are plainly rivals. */
+  public long lossByRivalry(Slot other) {
+    if (leader == null || other.leader == null) {
+      return 0;
+    }
+    for (int j = 0; j < other.leaders(); j++) {
+      if (find(other.value(j)) >= 0) {
+        return 0;
+      }
+    }
+    Memo memo = Memo.get();
+    long best = Long.MIN_VALUE;
+    for (int i = 0; i < leaders(); i++) {
+      for (int j = 0; j < other.leaders() && standsApart(i); j++) {
+        if (other.standsApart(j)) {
+          int link = memo.compare(other.value(j), value(i), noise);
+          if (!Link.dissents(link)) {
+            return 0;
+          }
+          best = Math.max(best, noise.score(link));
+        }
+      }
+    }
+    return gainAtBest(other) - best;
+  }
+
+  /** Whether a leader is the first or a rival, and not just another form of one of those. */
+  private boolean standsApart(int rank) {
+    return rank == 0 || Link.dissents(link(rank));
   }
 
   /** Adds the other's values (sign 1) or takes them away (sign -1). The other is not empty. */

@@ -6,7 +6,7 @@ package coref.model.factors;
  * odd if many entities have the value.
  */
 final class Token {
-  private static final int FIRST_VALUE = 128;
+  private static final int FIRST_VALUE = Long.SIZE;
 
   private Token() {}
 

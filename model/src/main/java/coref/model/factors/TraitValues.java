@@ -113,8 +113,9 @@ public final class TraitValues {
       units[i] = Value.units(Math.min(most, nats[i]));
       sum += units[i];
     }
-    return Value.of(new Wording(
-        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete));
+    return Value.of(
+        new Wording(
+            words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete));
   }
 
   private static Value date(String digits, Weights weights) {

@@ -42,7 +42,7 @@ public final class Value implements Comparable<Value> {
   }
 
   static int units(double nats) {
-    return (int) Math.round(nats * PER_NAT);
+    return (int) (nats * PER_NAT + 0.5);
   }
 
   public double nats() {

@@ -82,7 +82,9 @@ final class Wording {
     return length;
   }
 
-  /** For each word, a bit for each of its letters, and the sign bit if it is among the nicknames. */
+  /**
+   * For each word, a bit for each of its letters, and the sign bit if it is among the nicknames.
+   */
   int[] letters() {
     if (letters == null) {
       letters = new int[words.length];

@@ -12,6 +12,19 @@ final class Dates {
 
   /** As yyyy, yyyymm or yyyymmdd; null if there is no year. A mistyped month or day is kept. */
   static String digits(String text) {
+    return isStandard(text) ? text.replace("-", "") : readAnyLayout(text);
+  }
+
+  /** Whether it is yyyy, yyyy-mm or yyyy-mm-dd, as most are, with no zero for an unknown part. */
+  private static boolean isStandard(String text) {
+    boolean standard = text.length() == 4 || text.length() == 7 || text.length() == 10;
+    for (int i = 0; standard && i < text.length(); i++) {
+      standard = i == 4 || i == 7 ? text.charAt(i) == '-' : Words.isDigit(text.charAt(i));
+    }
+    return standard && !text.contains("-00");
+  }
+
+  private static String readAnyLayout(String text) {
     String year = null;
     String namedMonth = null;
     List<String> numbers = new ArrayList<>();

@@ -19,7 +19,7 @@ public record Features(
   private static final int MOST_FIELDS = 48;
   private static final Map<String, String> KEYS = WordList.synonyms("attribute-keys.txt");
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
-  private static final Set<String> BLANKS = Set.of("", "n/a", "none", "null", "unknown", "nan");
+  private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
   /** What registers enter when a date is not known. */
   private static final Set<String> NO_DATES =
@@ -31,11 +31,12 @@ public record Features(
     String birthDate = null;
     String identifier = null;
     String gender = name.gender();
-    List<Field> fields = new ArrayList<>();
+    List<Field> fields = new ArrayList<>(Math.min(MOST_FIELDS, mention.attrs().size()) + 1);
+    FieldReader reader = new FieldReader();
     for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
       String key = KEYS.getOrDefault(attribute.getKey(), attribute.getKey());
       String value = attribute.getValue();
-      if (value.length() < 8 && BLANKS.contains(value.toLowerCase(Locale.ROOT))) {
+      if (isBlank(value)) {
         continue;
       }
       String date = person && key.equals("birth_date") ? Dates.digits(value) : null;
@@ -46,22 +47,34 @@ public record Features(
       } else if (person && key.equals("gender")) {
         gender = GENDERS.getOrDefault(Words.joined(value), gender);
       } else if (fields.size() < MOST_FIELDS) {
-        fields.add(Field.ofAttribute(key, value));
+        addIfAny(reader.attribute(key, value), fields);
       }
     }
     if (mention.context() != null) {
-      fields.add(Field.ofContext(mention.context(), name));
+      addIfAny(reader.context(mention.context(), name), fields);
       birthDate = person && birthDate == null ? Statements.birthDate(mention.context()) : birthDate;
       String stated = identifier == null ? Statements.identifier(mention.context(), person) : null;
       identifier = stated == null ? identifier : identifier(stated);
     }
-    fields.removeIf(field -> field.tokens().length == 0);
     return new Features(
         name,
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
         identifier,
         gender,
         fields);
+  }
+
+  private static boolean isBlank(String value) {
+    return value.isEmpty()
+        || (value.length() < 8
+            && "nNuU".indexOf(value.charAt(0)) >= 0
+            && BLANKS.contains(value.toLowerCase(Locale.ROOT)));
+  }
+
+  private static void addIfAny(Field field, List<Field> fields) {
+    if (field.tokens().length > 0) {
+      fields.add(field);
+    }
   }
 
   /** Whether it has a birth date or an identifier, which can tell two of one name apart. */

@@ -69,16 +69,18 @@ public record Name(List<String> words, String qualifier, String gender) {
   }
 
   private static List<String> givenFirst(String text) {
-    if (!text.isEmpty() && text.codePoints().allMatch(Scripts::isSyllable)) {
+    if (!text.isEmpty()
+        && Scripts.isSyllable(text.codePointAt(0))
+        && text.codePoints().allMatch(Scripts::isSyllable)) {
       int given = text.offsetByCodePoints(0, 1);
       return Words.of(Words.joined(text.substring(given)) + " " + text.substring(0, given), 2);
     }
     int comma = text.indexOf(',');
     // "Smith, John" is turned round; "John Smith, 2nd Earl of Kent" is not.
-    boolean turned =
-        comma >= 0 && Words.of(text.substring(comma + 1), 5).size() < 5 && !Words.hasDigit(text);
-    if (turned) {
-      return Words.of(text.substring(comma + 1) + " " + text.substring(0, comma), MOST_WORDS);
+    List<String> turned = comma < 0 ? null : Words.of(text.substring(comma + 1), 5);
+    if (turned != null && turned.size() < 5 && !Words.hasDigit(text)) {
+      turned.addAll(Words.of(text.substring(0, comma), MOST_WORDS - turned.size()));
+      return turned;
     }
     List<String> words = Words.of(text, MOST_WORDS);
     // So are "SMITH John" and "Smith J.".
@@ -86,7 +88,9 @@ public record Name(List<String> words, String qualifier, String gender) {
         && words.get(0).length() > 1
         && !TITLES.containsKey(words.get(0))
         && (words.get(words.size() - 1).length() == 1
-            || CAPITALS_FIRST.matcher(text).lookingAt())) {
+            || (text.length() > 4
+                && !Character.isLowerCase(text.charAt(1))
+                && CAPITALS_FIRST.matcher(text).lookingAt()))) {
       words.add(words.remove(0));
     }
     return words;
@@ -105,12 +109,10 @@ public record Name(List<String> words, String qualifier, String gender) {
     String form = null;
     for (int i = 0; i < all.size(); i++) {
       String word = all.get(i);
-      for (List<String> phrase : FORM_PHRASES.getOrDefault(word, List.of())) {
-        if (all.subList(i, Math.min(all.size(), i + phrase.size())).equals(phrase)) {
-          word = String.join("_", phrase);
-          i += phrase.size() - 1;
-          break;
-        }
+      List<String> phrase = phraseAt(all, i);
+      if (phrase != null) {
+        word = String.join("_", phrase);
+        i += phrase.size() - 1;
       }
       word = i > 0 && i == all.size() - 1 ? mendForm(word) : word;
       // "AB Foods" begins with a name; "OOO Vostok" and "NV Philips" begin with a form.
@@ -121,6 +123,18 @@ public record Name(List<String> words, String qualifier, String gender) {
       }
     }
     return new Name(orElse(words, text), form, null);
+  }
+
+  /** The legal form of several words that begins here, or null. */
+  private static List<String> phraseAt(List<String> words, int at) {
+    List<List<String>> phrases = at + 1 < words.size() ? FORM_PHRASES.get(words.get(at)) : null;
+    for (int i = 0; phrases != null && i < phrases.size(); i++) {
+      List<String> phrase = phrases.get(i);
+      if (words.subList(at, Math.min(words.size(), at + phrase.size())).equals(phrase)) {
+        return phrase;
+      }
+    }
+    return null;
   }
 
   /** How many legal forms a text has, and so how many companies it names. */

@@ -16,7 +16,11 @@ final class Scripts {
   private static final Map<Integer, String> SPELLINGS =
       // ICU would spell these as at the start of a word, and they are mostly elsewhere.
       new ConcurrentHashMap<>(Map.of((int) 'е', "e", (int) 'ё', "e", (int) 'ة', "a"));
+  private static final int FIRST_MARK = 0x300;
   private static final int FIRST_NON_LATIN = 0x370;
+
+  /** The spellings of the characters before the marks, which do not depend on their neighbours. */
+  private static final String[] ACCENTED = new String[FIRST_MARK];
 
   /** As in Unicode's stream-safe format: no language puts more marks on one letter. */
   private static final int MOST_MARKS = 30;
@@ -33,18 +37,35 @@ final class Scripts {
         Transliterator.getInstance("Russian-Latin/BGN; Any-Latin; Latin-ASCII");
   }
 
+  /** The text in ASCII. */
   static String toLatin(String text) {
+    StringBuilder latin = new StringBuilder(text.length() + 8);
     for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) >= 0x80) {
-        StringBuilder latin = new StringBuilder();
-        Normalizer2.getNFKCCasefoldInstance()
-            .normalize(withoutPiles(text))
-            .codePoints()
-            .forEach(c -> latin.append(SPELLINGS.computeIfAbsent(c, Scripts::spell)));
-        return latin.toString();
+      char c = text.charAt(i);
+      if (c >= FIRST_MARK) {
+        return normalizeAndSpell(text);
+      } else if (c < 0x80) {
+        latin.append(c);
+      } else {
+        ACCENTED[c] = ACCENTED[c] != null ? ACCENTED[c] : normalizeAndSpell(String.valueOf(c));
+        latin.append(ACCENTED[c]);
       }
     }
-    return text;
+    return latin.toString();
+  }
+
+  private static String normalizeAndSpell(String text) {
+    String normal = Normalizer2.getNFKCCasefoldInstance().normalize(withoutPiles(text));
+    StringBuilder latin = new StringBuilder();
+    for (int i = 0, c; i < normal.length(); i += Character.charCount(c)) {
+      c = normal.codePointAt(i);
+      if (c < 0x80) {
+        latin.append((char) c);
+      } else {
+        latin.append(SPELLINGS.computeIfAbsent(c, Scripts::spell));
+      }
+    }
+    return latin.toString();
   }
 
   /** Normalizing sorts the marks of each letter, which takes minutes for a megabyte of them. */
@@ -72,9 +93,6 @@ final class Scripts {
 
   private static synchronized String spell(int codePoint) {
     String original = Character.toString(codePoint);
-    if (codePoint < 0x80) {
-      return original;
-    }
     String latin =
         (codePoint < FIRST_NON_LATIN ? Accents.RULES : Others.RULES).transliterate(original);
     String ascii = latin.replaceAll("[^\\x00-\\x7f]", "");

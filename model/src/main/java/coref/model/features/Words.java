@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Words of lower-case Latin letters and digits, which is all that the model ever compares. */
 public final class Words {
-  private static final int LONGEST = 40;
+  /** A short text has no more words than this. */
+  static final int MOST_JOINED = 12;
 
   /** For a to z: letters that transliterations and clerks confuse share a sound. 0 is silent. */
   private static final String SOUNDS = "0bkt0fk00kklmn0bkrst0f0s0s";
@@ -14,29 +15,17 @@ public final class Words {
 
   /** The first {@code limit} words of a text. An apostrophe does not end a word. */
   static List<String> of(String text, int limit) {
-    String latin = Scripts.toLatin(text);
-    List<String> words = new ArrayList<>();
-    char[] word = new char[LONGEST];
-    int length = 0;
-    for (int i = 0; i <= latin.length() && words.size() < limit; i++) {
-      char c = i < latin.length() ? latin.charAt(i) : ' ';
-      c = c >= 'A' && c <= 'Z' ? (char) (c - 'A' + 'a') : c;
-      if ((c >= 'a' && c <= 'z') || isDigit(c)) {
-        if (length < LONGEST) {
-          word[length++] = c;
-        }
-      } else if (c != '\'' && length > 0) {
-        words.add(new String(word, 0, length));
-        length = 0;
-      }
+    WordBuffer buffer = new WordBuffer().read(text, limit);
+    List<String> words = new ArrayList<>(buffer.count());
+    for (int i = 0; i < buffer.count(); i++) {
+      words.add(buffer.word(i));
     }
     return words;
   }
 
   /** The letters and digits of a short text, run together. */
   static String joined(String text) {
-    List<String> words = of(text, 12);
-    return words.size() == 1 ? words.get(0) : String.join("", words);
+    return new WordBuffer().read(text, MOST_JOINED).joined();
   }
 
   /**

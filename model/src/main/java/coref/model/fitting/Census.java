@@ -19,7 +19,9 @@ final class Census {
   /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
   private static final int LISTED = 3;
 
+  /** A field's number is a bit of a long. */
   private static final int MOST_KEYS = 50;
+
   private static final int MOST_LISTED_PER_KEY = 10_000;
 
   /** The values of one key. */

@@ -6,7 +6,6 @@ import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +126,7 @@ final class FieldFit {
       for (Field theirs : other.features().fields()) {
         if (mine.key().equals(theirs.key())) {
           pairs[number(mine)][shared]++;
-          agreeing[number(mine)][shared] +=
-              Arrays.binarySearch(theirs.tokens(), rarest(mine)) >= 0 ? 1 : 0;
+          agreeing[number(mine)][shared] += theirs.has(rarest(mine)) ? 1 : 0;
         }
       }
     }
@@ -140,7 +138,7 @@ final class FieldFit {
     double highest = -1;
     for (long token : field.tokens()) {
       double rarity = census.rarities().get(token, unlisted);
-      rarest = rarity > highest ? token : rarest;
+      rarest = rarity > highest || (rarity == highest && token < rarest) ? token : rarest;
       highest = Math.max(highest, rarity);
     }
     return rarest;

@@ -1,0 +1,169 @@
+package coref.model.features;
+
+import coref.model.Hashes;
+import coref.model.features.Field.Shape;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
+/** Turns the attributes and the context of one mention into {@link Field}s. */
+final class FieldReader {
+  private static final int MOST_PARTS = 8;
+  private static final int MOST_ITEMS = 32;
+  private static final int MOST_WORDS = 400;
+  private static final int PHONE_DIGITS = 7;
+
+  /** Added to a hash, so that a value's halves are neither each other nor words. */
+  private static final long FIRST_HALF = 1;
+
+  private static final long SECOND_HALF = 2;
+
+  private static final LongSet STREET_WORDS =
+      LongOpenHashSet.toSet(
+          WordList.labelled("street-words.txt").keySet().stream().mapToLong(WordBuffer::hash));
+
+  private final WordBuffer words = new WordBuffer();
+
+  /** The hashes of the parts of the field that is being read. */
+  private long[] parts = new long[16];
+
+  private int count;
+
+  /** The words around a name. Its own words have been counted already. */
+  Field context(String text, Name name) {
+    long[] own = new long[name.words().size()];
+    for (int i = 0; i < own.length; i++) {
+      own[i] = WordBuffer.hash(name.words().get(i));
+    }
+    words.read(text, MOST_WORDS);
+    for (int i = 0; i < words.count(); i++) {
+      long hash = words.hash(i);
+      if (words.length(i) > 1 && !contains(own, own.length, hash)) {
+        add(hash);
+      }
+    }
+    return finish("context", Shape.TEXT);
+  }
+
+  Field attribute(String key, String value) {
+    if (key.equals("associates") || value.indexOf(';') >= 0) {
+      addItems(value.replace("-", ""));
+      return finish(key, Shape.LIST);
+    }
+    switch (key) {
+      case "address" -> addAddress(value);
+      case "postcode" -> addPostcode(value);
+      case "phone" -> addEnd(value, PHONE_DIGITS);
+      case "email", "city", "region", "country", "birth_place" -> addEnd(value, Integer.MAX_VALUE);
+      case "org" -> addWholeAndWords(String.join(" ", Name.ofCompany(value).words()));
+      default -> addWholeAndWords(value);
+    }
+    return finish(key, count > Name.MOST_WORDS + 1 ? Shape.TEXT : Shape.VALUE);
+  }
+
+  /** Each item's words in any order and without initials, as items are mostly names. */
+  private void addItems(String list) {
+    for (int from = 0, to; from < list.length() && count < MOST_WORDS; from = to + 1) {
+      to = list.indexOf(';', from);
+      to = to < 0 ? list.length() : to;
+      words.read(list.substring(from, to), MOST_PARTS);
+      long all = 0;
+      long spelled = 0;
+      int longWords = 0;
+      for (int i = 0; i < words.count(); i++) {
+        long hash = Hashes.of(0, words.hash(i));
+        all += hash;
+        spelled += words.length(i) > 1 ? hash : 0;
+        longWords += words.length(i) > 1 ? 1 : 0;
+      }
+      if (words.count() > 0) {
+        add(longWords > 1 ? spelled : all);
+      }
+    }
+  }
+
+  private void addWholeAndWords(String value) {
+    words.read(value, MOST_WORDS);
+    for (int i = 0; i < words.count(); i++) {
+      add(words.hash(i));
+    }
+    int length = words.length();
+    if (words.count() > 1) {
+      add(words.hash(0, length));
+    } else if (length >= 6) {
+      // A typo leaves one half intact.
+      add(words.hash(0, length / 2) + FIRST_HALF);
+      add(words.hash(length / 2, length) + SECOND_HALF);
+    }
+  }
+
+  /** The words that name the street or the town, and each number with the word after it. */
+  private void addAddress(String value) {
+    words.read(value, 2 * MOST_PARTS);
+    boolean afterNumber = false;
+    for (int i = 0; i < words.count(); i++) {
+      long hash = words.hash(i);
+      if (STREET_WORDS.contains(hash)) {
+        continue;
+      }
+      if (afterNumber) {
+        long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
+        parts[count - 1] = Hashes.of(parts[count - 1], beginning);
+      }
+      if (count == MOST_PARTS) {
+        return;
+      }
+      add(hash);
+      afterNumber = words.hasDigit(i);
+    }
+  }
+
+  /** The code and its district. */
+  private void addPostcode(String value) {
+    addEnd(value, Integer.MAX_VALUE);
+    if (words.length() >= 5) {
+      add(words.hash(0, words.length() - 2));
+    }
+  }
+
+  /** The last characters. A phone's do not depend on how the country and the area are written. */
+  private void addEnd(String value, int characters) {
+    int length = words.read(value, Words.MOST_JOINED).length();
+    if (length > 0) {
+      add(words.hash(Math.max(0, length - characters), length));
+    }
+  }
+
+  private void add(long part) {
+    if (count == parts.length) {
+      parts = Arrays.copyOf(parts, 4 * count);
+    }
+    parts[count++] = part;
+  }
+
+  private Field finish(String key, Shape shape) {
+    int distinct = 0;
+    for (int i = 0; i < count; i++) {
+      long token = Field.token(key, parts[i]);
+      if (!contains(parts, distinct, token)) {
+        parts[distinct++] = token;
+      }
+    }
+    count = 0;
+    if (shape == Shape.LIST && distinct > MOST_ITEMS) {
+      // The lowest hashes: two long lists keep the same ones of the items that they share.
+      Arrays.sort(parts, 0, distinct);
+      distinct = MOST_ITEMS;
+    }
+    return new Field(key, shape, Arrays.copyOf(parts, distinct));
+  }
+
+  static boolean contains(long[] hashes, int length, long hash) {
+    for (int i = 0; i < length; i++) {
+      if (hashes[i] == hash) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
