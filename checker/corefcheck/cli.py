@@ -41,7 +41,10 @@ def _parser():
         added.set_defaults(command=action)
         return added
 
-    run = argparse.ArgumentParser(add_help=False)
+    judging = argparse.ArgumentParser(add_help=False)
+    judging.add_argument("--jobs", type=int, default=1, help="processes that judge; each may hold the whole record")
+
+    run = argparse.ArgumentParser(add_help=False, parents=[judging])
     run.add_argument(
         "--out", type=Path, help="a new folder for the record, the logs and the result; else a temporary one"
     )
@@ -76,7 +79,7 @@ def _parser():
     strike.add_argument("--period", type=float, default=100, help="seconds from one fault to the next")
     strike.add_argument("--hold", type=float, default=60, help="seconds that each lasts")
 
-    analyse = command("analyse", _analyse, "judges a record again")
+    analyse = command("analyse", _analyse, "judges a record again", [judging])
     analyse.add_argument("folder", type=Path)
     analyse.add_argument("--faults", type=Path, help="faults that others injected: see README.md")
 
@@ -149,16 +152,16 @@ def _run(run, arguments, **more):
     load = Load(arguments.base, arguments.mentions, arguments.queries, arguments.stream_every, arguments.export_every)
     coref = [str(arguments.coref.resolve())]
     run(record, coref, load, seed=arguments.seed, patience=arguments.patience, seconds=arguments.seconds, **more)
-    return _judge(record)
+    return _judge(record, arguments.jobs)
 
 
 def _analyse(arguments):
     lines = arguments.faults.read_text().splitlines() if arguments.faults else []
-    return _judge(Record(arguments.folder), [json.loads(line) for line in lines if line.strip()])
+    return _judge(Record(arguments.folder), arguments.jobs, [json.loads(line) for line in lines if line.strip()])
 
 
-def _judge(record, outside_faults=()):
+def _judge(record, jobs, outside_faults=()):
     gc.disable()  # The analysis makes millions of tuples and no cycles.
-    result = report.analyse(record, outside_faults)
+    result = report.analyse(record, outside_faults, jobs)
     print(report.text(result))
     return 1 if report.broken(result) else 0

@@ -1,16 +1,33 @@
 """Judges a record against the promises. It talks to no service, so it can be run again later."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+
 from . import answers, durable, exact, forward, fresh, whole
 from .history import Violation
 
 CHECKS = [*durable.CHECKS, *whole.CHECKS, *forward.CHECKS, *exact.CHECKS, *fresh.CHECKS, *answers.CHECKS]
 
 
-def violations(history):
-    found = [violation for check in CHECKS for violation in check(history)]
+_history = None
+"""What the processes that share the checks inherit, so that it need not be sent to them."""
+
+
+def violations(history, jobs=1):
+    global _history
+    _history = history
+    if jobs == 1:
+        found = [violation for check in CHECKS for violation in _run(check)]
+    else:
+        with ProcessPoolExecutor(jobs, multiprocessing.get_context("fork")) as pool:
+            found = [violation for some in pool.map(_run, CHECKS) for violation in some]
     found += [
         Violation(probe["promise"], f"not so: {probe['detail']}", probe)
         for probe in history.of("probe")
         if not probe["held"]
     ]
     return found
+
+
+def _run(check):
+    return list(check(_history))

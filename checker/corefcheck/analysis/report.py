@@ -25,7 +25,7 @@ PROMISES = [
 EXAMPLES = 5
 
 
-def analyse(record, outside_faults=()):
+def analyse(record, outside_faults=(), jobs=1):
     """Writes result.json beside the record. `outside_faults` were injected by others, in Unix time."""
     history = History(record.events(), record.stream)
     origin = history.run["unix_origin"]
@@ -33,7 +33,7 @@ def analyse(record, outside_faults=()):
         {**fault, "start": fault["start"] - origin, "end": fault["end"] - origin} for fault in outside_faults
     )
     found = collections.defaultdict(list)
-    for violation in violations(history):
+    for violation in violations(history, jobs):
         found[violation.promise].append(violation)
     result = {
         "seed": history.run["seed"],
