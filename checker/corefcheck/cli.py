@@ -1,6 +1,7 @@
 """Checks from the outside that coref keeps its promises. Exits with 1 if one is broken."""
 
 import argparse
+import dataclasses
 import gc
 import json
 import math
@@ -53,6 +54,7 @@ def _parser():
     run.add_argument("--base", type=int, default=Load.base, help="mentions sent at the start")
     run.add_argument("--mentions", type=int, default=Load.mentions, help="a second, in all")
     run.add_argument("--queries", type=int, default=Load.queries, help="a second, in all")
+    run.add_argument("--decisions", type=float, default=Load.decisions, help="made or revoked a second, in all")
     run.add_argument("--stream-every", type=int, default=Load.stream_every, help="seconds between whole streams")
     run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")
     run.add_argument("--patience", type=int, default=300, help='seconds after which "eventually" has failed')
@@ -149,7 +151,7 @@ def _run(run, arguments, **more):
     folder = _new_folder(arguments.out)
     print(f"Seed {arguments.seed}; the record goes to {folder}", flush=True)
     record = Record(folder)
-    load = Load(arguments.base, arguments.mentions, arguments.queries, arguments.stream_every, arguments.export_every)
+    load = Load(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Load)})
     coref = [str(arguments.coref.resolve())]
     run(record, coref, load, seed=arguments.seed, patience=arguments.patience, seconds=arguments.seconds, **more)
     return _judge(record, arguments.jobs)

@@ -119,3 +119,7 @@ class HonestRecord:
             **timing,
             **fields,
         }
+
+
+def decision(kind, one, other, status="held", in_force=True):
+    return {"kind": kind, "mentions": [one, other], "status": status, "in_force": in_force}

@@ -3,10 +3,12 @@
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
-from . import answers, durable, exact, forward, fresh, whole
+from . import answers, decisions, durable, exact, forward, fresh, reasons, whole
 from .history import Violation
 
-CHECKS = [*durable.CHECKS, *whole.CHECKS, *forward.CHECKS, *exact.CHECKS, *fresh.CHECKS, *answers.CHECKS]
+CHECKS = [
+    check for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers) for check in module.CHECKS
+]
 
 
 _history = None

@@ -3,12 +3,17 @@
 import collections
 
 from ..record import Version
-from .history import Violation
+from .history import WRITES, Violation
 
 SEARCH_PAGE = 10
 ALWAYS_ALLOWED = {None, 200, 503}
 ALSO_ALLOWED = {
     "ingest": {429},
+    "decide": {409, 429},
+    "revoke": {429},
+    "decision": {404},
+    "decisions": {404, 410, 429},
+    "explanation": {404},
     "mention": {404},
     "entity": {404, 410},
     "conflicts": {410},
@@ -46,7 +51,7 @@ def errors_are_problem_documents(history):
 
 def answers_name_their_epoch(history):
     for exchange in history.exchanges:
-        if exchange["op"] != "ingest" and exchange["status"] in (200, 404):
+        if exchange["op"] not in WRITES and exchange["status"] in (200, 404):
             epoch = exchange.get("epoch")
             if epoch is None or exchange.get("body", {}).get("epoch", epoch) != epoch or "unreadable" in exchange:
                 yield Violation(

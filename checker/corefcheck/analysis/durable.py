@@ -41,9 +41,10 @@ def no_conflict_is_dropped(history):
 
 def fewer_than_three_acknowledge_nothing(history):
     for fault in history.of("fault"):
-        for write in history.acknowledged:
+        for write in [*history.acknowledged, *history.rulings]:
             if (
-                write["node"] in fault.get("under_three", [])
+                write["status"] == 200
+                and write["node"] in fault.get("under_three", [])
                 and fault["start"] < write["start"]
                 and write["end"] < fault["end"]
             ):

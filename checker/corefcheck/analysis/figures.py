@@ -5,6 +5,7 @@ import math
 import statistics
 
 QUERIES = {"latest", "snapshot", "mention", "entity", "search", "conflicts", "backlog"}
+QUERIES |= {"explanation", "decision", "decisions-of", "changes"}
 AFTERMATH = 5
 """Seconds after its healing in which queries still count towards a fault, unless the next is under way."""
 

@@ -8,8 +8,8 @@ from ..record import Version
 from .history import Violation
 
 
-def due_epochs(history):
-    """Each acknowledged write with the first epoch that must hold it, earliest first.
+def with_due_epochs(history, writes):
+    """Each of the writes that was acknowledged, with the first epoch that must hold it, earliest first.
 
     That is E+2, where E is the lowest epoch answered to a request begun after the acknowledgement; or
     sooner, if the same gateway then said that nothing waits.
@@ -19,7 +19,9 @@ def due_epochs(history):
         if exchange["body"]["waiting"] == 0:
             nothing_waits[exchange["body"]["gateway"]].append((exchange["start"], exchange["epoch"]))
     due = []
-    for write in history.acknowledged:
+    for write in writes:
+        if write["status"] != 200:
+            continue
         reports = nothing_waits[write.get("gateway")]
         later = bisect.bisect(reports, (write["end"], math.inf))
         reported = reports[later][1] if later < len(reports) else math.inf
@@ -28,7 +30,7 @@ def due_epochs(history):
 
 
 def snapshots_hold_what_is_due(history):
-    waiting = collections.deque(due_epochs(history))
+    waiting = collections.deque(with_due_epochs(history, history.writes))
     revisions = {}
     for epoch, sightings, streams in history.by_epoch():
         while waiting and waiting[0][0] <= epoch:

@@ -14,6 +14,8 @@ from ..record import Version
 REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
+WRITES = {"ingest", "decide", "revoke"}
+
 NOT_READ = object()
 """The version in a sighting that shows the mention's entity but not its body."""
 
@@ -64,8 +66,9 @@ class History:
         for write in self.writes:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
+        self.rulings = [exchange for exchange in self.exchanges if exchange["op"] in ("decide", "revoke")]
         self.answered = [
-            e for e in self.exchanges if e["op"] != "ingest" and e["status"] in (200, 404) and "epoch" in e
+            e for e in self.exchanges if e["op"] not in WRITES and e["status"] in (200, 404) and "epoch" in e
         ]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
@@ -124,16 +127,23 @@ class History:
             pages[exchange["listing"]].append(exchange)
         return list(pages.values())
 
+    def whole_listings(self, *ops):
+        """The streams of which every slice came."""
+        return [slices for slices in self.listings(*ops) if len(slices) == slices[0]["parts"]]
+
+    def lines(self, part):
+        return self._read_stream(part["stream"]).splitlines()
+
     @functools.cached_property
     def streams(self):
-        whole = [slices for slices in self.listings("assignments", "mentions") if len(slices) == slices[0]["parts"]]
+        whole = self.whole_listings("assignments", "mentions")
         return sorted((Stream(s[0]["op"], s[0]["pinned"], s) for s in whole), key=lambda stream: stream.epoch)
 
     def read(self, stream):
         """The stream's lines as sightings. They are not kept, because a run has millions."""
         sightings = []
         for part in stream.slices:
-            for line in self._read_stream(part["stream"]).splitlines():
+            for line in self.lines(part):
                 if line not in self._parsed_lines:
                     self._parsed_lines[line] = _parse(stream.op, line)
                 sightings.append(Sighting(*self._parsed_lines[line], part))
@@ -145,10 +155,12 @@ class History:
         found = collections.defaultdict(list)
         for exchange in self.answered:
             body, sightings = exchange.get("body"), found[exchange["epoch"]]
-            if exchange["op"] == "mention" and exchange["status"] == 404:
+            if exchange["op"] in ("mention", "explanation") and exchange["status"] == 404:
                 sightings.append(Sighting(exchange["id"], None, None, exchange))
             elif exchange["op"] == "mention":
                 sightings.append(Sighting(exchange["id"], Version(*body["mention"]), body["entity"], exchange))
+            elif exchange["op"] == "explanation":
+                sightings.append(Sighting(exchange["id"], NOT_READ, body["entity"], exchange))
             elif exchange["op"] == "entity" and exchange["status"] == 200:
                 sightings.extend(Sighting(v[0], Version(*v), body["id"], exchange) for v in body["mentions"])
             elif exchange["op"] == "conflicts" and exchange["status"] == 200:

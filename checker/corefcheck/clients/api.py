@@ -19,7 +19,7 @@ class Api:
         self.token = token
         self._idle = collections.defaultdict(list)
 
-    def call(self, url, op, path, data=None, timeout=10, stream=False, **notes):
+    def call(self, url, op, path, data=None, timeout=10, stream=False, method=None, **notes):
         """Returns the recorded exchange. Its status is None if no whole answer came.
 
         `notes` say what was asked, for the analysis. Among them, `pinned` is the epoch that the path
@@ -27,18 +27,18 @@ class Api:
         """
         exchange = {"op": op, "node": url, "path": path, **notes, "status": None, "start": self.record.now()}
         try:
-            response, body = self._request(url, path, data, timeout)
+            response, body = self._request(url, path, data, timeout, method)
             exchange["end"] = self.record.now()
             exchange.update(self._answer(response, body, stream))
         except (OSError, http.client.HTTPException) as failure:
             exchange.update(end=self.record.now(), error=repr(failure)[:200])
         return self.record.add("exchange", **exchange)
 
-    def _request(self, url, path, data, timeout):
+    def _request(self, url, path, data, timeout, method):
         opened, connection = self._take_connection(url)
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(connection.close)
-            reply = _send(connection, path, self.token, data, timeout)
+            reply = _send(connection, path, self.token, data, timeout, method)
             on_failure.pop_all()
         self._idle[url].append((opened, connection))
         return reply
@@ -89,14 +89,14 @@ def _connection(url):
     return (http.client.HTTPSConnection if address.scheme == "https" else http.client.HTTPConnection)(address.netloc)
 
 
-def _send(connection, path, token, data, timeout):
+def _send(connection, path, token, data, timeout, method=None):
     connection.timeout = timeout
     if connection.sock:
         connection.sock.settimeout(timeout)
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     if data is not None:
-        headers["Content-Type"] = "application/x-ndjson"
-    connection.request("GET" if data is None else "POST", path, data, headers)
+        headers["Content-Type"] = "application/json" if path == "/v1/decisions" else "application/x-ndjson"
+    connection.request(method or ("GET" if data is None else "POST"), path, data, headers)
     response = connection.getresponse()
     return response, response.read()
 
@@ -106,7 +106,7 @@ def _condensed(body):
     body.pop("report", None)
     if "mention" in body:
         body["mention"] = Version.of(body["mention"])
-    if isinstance(body.get("mentions"), list):
+    if isinstance(body.get("mentions"), list) and "kind" not in body:
         body["mentions"] = [Version.of(mention) for mention in body["mentions"]]
     if isinstance(body.get("conflicts"), list):
         for conflict in body["conflicts"]:

@@ -28,5 +28,10 @@ def export_and_verify(api, coref, urls, epoch):
     output = (verified.stdout + verified.stderr)[-1000:]
     record.add("verify", epoch=epoch, end=record.now(), exit=verified.returncode, output=output, snapshot=snapshot)
     if verified.returncode == 0:
+        if snapshot.get("decisions"):
+            for decisions in folder.glob("decisions*.ndjson"):
+                decisions.write_text("")
+            rejected = run("verify", "--threads", 2, folder).returncode == 1
+            record.probe("decisions", rejected, "coref verify rejects an export whose decisions were taken away")
         shutil.rmtree(folder)
     return True

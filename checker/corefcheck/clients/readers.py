@@ -2,7 +2,14 @@
 
 import collections
 import itertools
+from typing import NamedTuple
 from urllib.parse import quote, urlencode
+
+
+class Found(NamedTuple):
+    id: str
+    type: str
+    entity: str
 
 
 class Readers:
@@ -11,14 +18,15 @@ class Readers:
         self._writers = writers
         self._urls = urls
         self._listings = itertools.count()
-        self._entities = collections.deque(maxlen=5000)
+        self.found = collections.deque(maxlen=5000)
         self.newest = 0
 
     def step(self, rng, url):
         """Asks one question at random."""
         questions = {
             self.latest: 20,
-            self._mention: 42,
+            self._mention: 40,
+            self._explanation: 2,
             self._entity: 14,
             self.search: 12,
             self._snapshot: 7,
@@ -39,8 +47,13 @@ class Readers:
         """Whether the listing reached its end."""
         return self._pages(rng, url, "conflicts", "/v1/conflicts", limit, pages)
 
+    def changes(self, rng, epoch):
+        """Those that this one epoch made."""
+        span = {"from": epoch - 1, "to": epoch}
+        self._pages(rng, rng.choice(self._urls), "changes", "/v1/changes", rng.choice([50, 1000]), 200, span)
+
     def stream(self, rng, what, epoch):
-        """Reads a snapshot's assignments or mentions in slices from any nodes. Whether all came."""
+        """Reads a snapshot's assignments, mentions or decisions in slices from any nodes. Whether all came."""
         parts = rng.choice([1, 1, 2, 5])
         listing = next(self._listings)
         for part in range(parts):
@@ -65,11 +78,16 @@ class Readers:
         wanted = self._writers.pick(rng)["id"]
         exchange = self._api.call(url, "mention", "/v1/mentions/" + quote(wanted, safe=""), id=wanted)
         if exchange["status"] == 200:
-            self._entities.append(exchange["body"]["entity"])
+            self.found.append(Found(wanted, exchange["body"]["mention"].type, exchange["body"]["entity"]))
+
+    def _explanation(self, rng, url):
+        if self._writers.sent:
+            wanted = self._writers.pick(rng)["id"]
+            self._api.call(url, "explanation", f"/v1/mentions/{quote(wanted, safe='')}/explanation", id=wanted)
 
     def _entity(self, rng, url):
-        if self._entities:
-            wanted = rng.choice(self._entities)
+        if self.found:
+            wanted = rng.choice(self.found).entity
             self._pages(
                 rng, url, "entity", "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200]), 6, id=wanted
             )
@@ -84,10 +102,10 @@ class Readers:
         }
         self._api.call(url, "search", "/v1/search?" + urlencode(query), query=query, id=mention["id"])
 
-    def _pages(self, rng, url, op, path, limit, pages, **notes):
+    def _pages(self, rng, url, op, path, limit, pages, parameters=(), **notes):
         """Follows a cursor, each page at another node. Whether the listing reached its end."""
         notes["listing"] = next(self._listings)
-        query = {"limit": limit}
+        query = dict(parameters, limit=limit)
         for _ in range(pages):
             page = self._api.call(url, op, f"{path}?{urlencode(query)}", **notes)
             if page["status"] != 200:
@@ -95,6 +113,7 @@ class Readers:
             if page["body"]["next"] is None:
                 return True
             query["cursor"] = page["body"]["next"]
-            notes.setdefault("pinned", page["epoch"])
+            if op != "changes":  # Their history is kept for good, and any later epoch may answer for it.
+                notes.setdefault("pinned", page["epoch"])
             url = rng.choice(self._urls)
         return False

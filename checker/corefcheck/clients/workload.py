@@ -6,6 +6,7 @@ import time
 from dataclasses import asdict, dataclass
 
 from ..waiting import spawn, wait_for
+from .analysts import Analysts
 from .api import status_of
 from .exports import export_and_verify
 from .readers import Readers
@@ -23,6 +24,7 @@ class Load:
     base: int = 3000
     mentions: int = 100
     queries: int = 80
+    decisions: float = 2
     stream_every: int = 8
     export_every: int = 60
 
@@ -35,6 +37,7 @@ class Workload:
         self.prefix = f"check-{seed}-{int(time.time()):x}-"
         self.writers = Writers(api, self.prefix)
         self.readers = Readers(api, self.writers, self.urls)
+        self._analysts = Analysts(api, self.readers)
         self._coref = coref
         self._load = load
         self._seed = seed
@@ -66,6 +69,10 @@ class Workload:
         self.urls.append(url)
         size = max(1, round(self._load.mentions * self._share * WRITE_EVERY))
         self._repeat(f"write {url}", WRITE_EVERY, lambda rng: self.writers.step(rng, url, size), url)
+        if self._load.decisions:
+            every = 1 / (self._load.decisions * self._share)
+            self._repeat(f"decide {url}", every, lambda rng: self._analysts.step(rng, url), url)
+            self._repeat(f"review {url}", every / 3, lambda rng: self._analysts.ask(rng, url), url)
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
@@ -98,6 +105,7 @@ class Workload:
         readings = {
             "assignments": lambda: self.readers.stream(rng, "assignments", epoch),
             "mentions": lambda: self.readers.stream(rng, "mentions", epoch),
+            "decisions": lambda: self.readers.stream(rng, "decisions", epoch),
             "conflicts": lambda: self.readers.conflicts(rng, rng.choice(self.urls)),
             "export": lambda: export_and_verify(self.api, self._coref, self.urls, epoch),
         }
@@ -154,8 +162,10 @@ class Workload:
         began = time.monotonic()
         for what in rng.choice([["assignments"], ["assignments", "assignments"], ["assignments", "mentions"]]):
             self.readers.stream(rng, what, epoch)
+        self.readers.stream(rng, "decisions", epoch)
         if epoch > 0 and rng.random() < 0.5:
             self.readers.stream(rng, "assignments", epoch - 1)
+            self.readers.changes(rng, epoch)
         # Streams of a large snapshot must not become most of the load.
         self._stopped.wait(min(30, 3 * (time.monotonic() - began)))
 

@@ -10,6 +10,7 @@ from .strangers import APPROACHES, reply_to
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
+READS += ["mentions/x/explanation", "decisions", "decisions/x", "snapshots/0/decisions", "changes?from=0"]
 NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
 
 
@@ -39,6 +40,7 @@ def _tokens(scene):
     read, write = _lesser_tokens(cluster)
     cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
+    cases += [("decisions", b"{}", None, 401), ("decisions", b"{}", read, 403), ("reconcile", b"queries={}", None, 401)]
     for path, data, token, wanted in cases:
         status = status_of(url, f"/v1/{path}", token, data, timeout=60)
         scene.record.probe(

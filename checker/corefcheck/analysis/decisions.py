@@ -1,0 +1,135 @@
+"""Analysts' decisions are as durable and as fresh as mentions, and snapshots obey them."""
+
+import collections
+import json
+import math
+
+from .fresh import with_due_epochs
+from .history import REFUSED, Violation
+
+ABSENT, STANDING, REVOKED = "absent", "standing", "revoked"
+OUTCOME = {"decide": STANDING, "revoke": REVOKED}
+
+
+def each_decision_is_as_it_was_last_ruled(history):
+    """What is due must show, unless a request that was not surely earlier has overruled it."""
+    requests = collections.defaultdict(list)
+    due = {id(request): epoch for epoch, request in with_due_epochs(history, history.rulings)}
+    for request in history.rulings:
+        if request["status"] not in REFUSED:
+            requests[tuple(request["ruling"])].append((due.get(id(request), math.inf), request))
+    for epoch, listed, complete, event in _views(history):
+        states = {ruling: _state(decision) for ruling, decision in listed.items()}
+        if complete:
+            states = {**dict.fromkeys(requests, ABSENT), **states}
+        for ruling, state in states.items():
+            if not all(map(history.ours, ruling[1:])):
+                continue
+            allowed = _allowed(requests[ruling], epoch, history.first_seen[epoch])
+            if state not in allowed:
+                yield Violation("decisions", f"{ruling} is {state} in epoch {epoch}, not {sorted(allowed)}", event)
+
+
+def _allowed(requests, epoch, seen_at):
+    binding = [request for due, request in requests if due <= epoch]
+    last_begun = max((request["start"] for request in binding), default=-math.inf)
+    states = {
+        OUTCOME[request["op"]]
+        for _, request in requests
+        if request["start"] < seen_at and (request["status"] != 200 or request["end"] >= last_begun)
+    }
+    return states if any(request["op"] == "decide" for request in binding) else states | {ABSENT}
+
+
+def decisions_never_change_or_vanish(history):
+    said, held = {}, set()
+    for epoch, listed, complete, event in _views(history):
+        for ruling, decision in listed.items():
+            if said.setdefault((epoch, ruling), decision) != decision:
+                yield Violation("decisions", f"epoch {epoch} has {said[epoch, ruling]} and {decision}", event)
+        present = {ruling for ruling, decision in listed.items() if decision}
+        for ruling in (held if complete else held & listed.keys()) - present:
+            yield Violation("decisions", f"{ruling} was in a snapshot, and is not in epoch {epoch}", event)
+        held |= present
+
+
+def snapshots_obey_their_decisions(history):
+    views = collections.defaultdict(list)
+    for epoch, listed, _, event in _views(history):
+        views[epoch] += [(ruling, decision, event) for ruling, decision in listed.items() if decision]
+    for epoch, sightings, _ in history.by_epoch():
+        entities = {sighting.id: sighting.entity for sighting in sightings if sighting.entity}
+        for (kind, one, other), decision, event in views[epoch]:
+            if (decision["status"] == "held" or decision["in_force"]) and one in entities and other in entities:
+                if (entities[one] == entities[other]) != (kind == "same"):
+                    yield Violation("decisions", f"epoch {epoch} does not obey {decision}", event)
+
+
+def contradictions_are_real_and_reported(history):
+    """Else a service could excuse any decision that it does not obey, by calling it contradicted."""
+    types = collections.defaultdict(set)
+    for version in history.first_sent:
+        types[version.id].add(version.type)
+    for epoch, listed, complete, event in _views(history):
+        if not complete:
+            continue
+        standing = {ruling: decision for ruling, decision in listed.items() if _state(decision) == STANDING}
+        chains = _chains(ruling for ruling in standing if ruling[0] == "same")
+        broken = {chains[one] for kind, one, other in standing if kind == "different" and other in chains.get(one, ())}
+        for (kind, one, other), decision in standing.items():
+            chain = chains.get(one, {one})
+            contradicted = decision["status"] == "contradicted"
+            if kind == "different":
+                one_type = len(set().union(*(types[mention] for mention in chain))) == 1
+                right = decision["in_force"] and (other in chain if contradicted else not (other in chain and one_type))
+            else:
+                right = not contradicted or chain in broken or len(types[one] | types[other]) != 1
+            if not right:
+                yield Violation("decisions", f"epoch {epoch} has {decision}, with the chain {sorted(chain)}", event)
+        counts = {
+            "decisions": len(standing),
+            "contradicted": sum(decision["status"] == "contradicted" for decision in standing.values()),
+        }
+        if any(history.snapshots.get(epoch, counts)[name] != count for name, count in counts.items()):
+            yield Violation("decisions", f"the snapshot is {history.snapshots[epoch]}, and lists {counts}", event)
+
+
+def _chains(sames):
+    """For each mention, all that `same` joins it to."""
+    chains = {}
+    for _, *pair in sames:
+        joined = frozenset().union(*(chains.get(mention, {mention}) for mention in pair))
+        chains.update(dict.fromkeys(joined, joined))
+    return chains
+
+
+def _views(history):
+    """(epoch, decisions by ruling, whether those are all, the answer), by epoch. An absent decision is None."""
+    views = []
+    for exchange in history.answered:
+        if exchange["op"] == "decision":
+            found = {key: value for key, value in exchange["body"].items() if key != "epoch"}
+            listed = {tuple(exchange["ruling"]): found if exchange["status"] == 200 else None}
+            views.append((exchange["epoch"], listed, False, exchange))
+    for exchange in history.answers("decisions-of"):
+        views.append((exchange["epoch"], _by_ruling(exchange["body"]["decisions"]), False, exchange))
+    for slices in history.whole_listings("decisions"):
+        decisions = [json.loads(line) for part in slices for line in history.lines(part)]
+        views.append((slices[0]["epoch"], _by_ruling(decisions), True, slices[-1]))
+    return sorted(views, key=lambda view: view[0])
+
+
+def _by_ruling(decisions):
+    return {(decision["kind"], *sorted(decision["mentions"])): decision for decision in decisions}
+
+
+def _state(decision):
+    return ABSENT if decision is None else REVOKED if decision["status"] == "revoked" else STANDING
+
+
+CHECKS = [
+    each_decision_is_as_it_was_last_ruled,
+    decisions_never_change_or_vanish,
+    snapshots_obey_their_decisions,
+    contradictions_are_real_and_reported,
+]

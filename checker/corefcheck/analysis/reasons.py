@@ -1,0 +1,59 @@
+"""Explanations add up, and the feed of changes tells what the assignments show."""
+
+import collections
+
+from .history import Violation
+
+
+def explanations_add_up(history):
+    for exchange in history.answers("explanation"):
+        body = exchange["body"]
+        for part in [body, *body["alternatives"]]:
+            if sum(term["score"] for term in part["terms"]) != part["gain"]:
+                yield Violation("explanations", f"{part['terms']} do not add up to {part['gain']}", exchange)
+        entities = [body["entity"], *(alternative["entity"] for alternative in body["alternatives"])]
+        if len(set(entities)) != len(entities):
+            yield Violation("explanations", f"an entity is named twice among {entities}", exchange)
+
+
+def a_lone_mention_gains_nothing(history):
+    explained = collections.defaultdict(list)
+    for exchange in history.answers("explanation"):
+        explained[exchange["epoch"]].append(exchange)
+    for stream in history.streams:
+        if stream.op == "assignments" and explained[stream.epoch]:
+            sizes = collections.Counter(line.entity for line in history.read(stream))
+            for exchange in explained.pop(stream.epoch):
+                if sizes[exchange["body"]["entity"]] == 1 and exchange["body"]["gain"] != 0:
+                    yield Violation("explanations", f"a lone mention gains {exchange['body']['gain']}", exchange)
+
+
+def changes_are_those_of_the_assignments(history):
+    feeds = collections.defaultdict(list)
+    for pages in history.listings("changes"):
+        if pages[-1]["body"]["next"] is None:
+            feeds[pages[0]["body"]["to"]].append(pages)
+    for (_, before), (stream, after) in history.consecutive_partitions():
+        for pages in feeds[stream.epoch]:
+            told = collections.Counter(_told(change) for page in pages for change in page["body"]["changes"])
+            shown = collections.Counter(_shown(before, after))
+            if told != shown:
+                detail = f"told, and not so: {list(told - shown)[:3]}; so, and not told: {list(shown - told)[:3]}"
+                yield Violation("changes", f"epoch {stream.epoch}: {detail}", pages[-1])
+
+
+def _told(change):
+    into = sorted((share["entity"], share["mentions"]) for share in change["into"])
+    return change["kind"], change["entity"], change["mentions"], tuple(into)
+
+
+def _shown(before, after):
+    now_in = {mention: entity for entity, members in after.items() for mention in members}
+    for entity in after.keys() - before.keys():
+        yield "created", entity, len(after[entity]), ()
+    for entity, members in before.items():
+        if left := collections.Counter(now_in.get(mention, "") for mention in members - after.get(entity, set())):
+            yield "split" if entity in after else "merged", entity, left.total(), tuple(sorted(left.items()))
+
+
+CHECKS = [explanations_add_up, a_lone_mention_gains_nothing, changes_are_those_of_the_assignments]

@@ -1,0 +1,107 @@
+"""The checks of decisions, explanations and changes can fail, and allow what is promised."""
+
+from corefcheck.analysis import decisions, reasons
+
+from .honest import decision, ndjson
+from .test_analysis import AnalysisTest
+
+SAME = decision("same", "a", "b")
+REVOKED = {**SAME, "status": "revoked", "in_force": False}
+
+
+class Decisions(AnalysisTest):
+    """a and b are ruled the same during epoch 3."""
+
+    def setUp(self):
+        super().setUp()
+        self.rule("decide", "decide")
+
+    def rule(self, name, op, ruling=("same", "a", "b"), status=200):
+        self.record.exchange(name, op, status, ruling=ruling, body={})
+        self.record.read(f"after {name}", "backlog", 3, body={"gateway": "g", "waiting": 1})
+
+    def lists(self, epoch, *listed, assignments="a\te1\nb\te1\nc\te2\n"):
+        self.record.stream(f"decisions {epoch}", "decisions", epoch, ndjson(*listed))
+        self.record.stream(f"assignments {epoch}", "assignments", epoch, assignments)
+
+    def test_a_decision_may_wait_for_one_epoch(self):
+        self.lists(4)
+        self.lists(5, SAME)
+        self.is_allowed()
+
+    def test_a_decision_that_is_lost_or_late(self):
+        self.lists(5)
+        self.noticed_by(decisions.each_decision_is_as_it_was_last_ruled)
+
+    def test_a_decision_that_nobody_made(self):
+        self.lists(5, SAME, decision("different", "a", "c"))
+        self.noticed_by(decisions.each_decision_is_as_it_was_last_ruled)
+
+    def test_a_revocation_that_is_lost(self):
+        self.rule("revoke", "revoke")
+        self.lists(5, SAME)
+        self.noticed_by(decisions.each_decision_is_as_it_was_last_ruled)
+
+    def test_a_revocation_that_beats_a_later_decision(self):
+        self.rule("revoke", "revoke")
+        self.rule("again", "decide")
+        self.lists(5, REVOKED)
+        self.noticed_by(decisions.each_decision_is_as_it_was_last_ruled)
+
+    def test_a_revocation_in_doubt_may_hold_or_not(self):
+        self.rule("revoke", "revoke", status=503)
+        self.lists(5, SAME)
+        self.lists(6, REVOKED)
+        self.is_allowed()
+
+    def test_a_decision_that_vanishes(self):
+        self.lists(4, SAME)
+        self.record.read("gone", "decision", 4, status=404, ruling=["same", "a", "b"])
+        self.noticed_by(decisions.decisions_never_change_or_vanish)
+
+    def test_a_decision_that_is_not_obeyed(self):
+        self.lists(5, SAME, assignments="a\te1\nb\te3\nc\te2\n")
+        self.noticed_by(decisions.snapshots_obey_their_decisions)
+
+    def test_a_contradiction_that_is_made_up(self):
+        self.lists(5, {**SAME, "status": "contradicted", "in_force": False})
+        self.noticed_by(decisions.contradictions_are_real_and_reported)
+
+    def test_a_contradiction_that_is_not_reported(self):
+        self.lists(5, SAME, decision("different", "a", "b"))
+        self.noticed_by(decisions.contradictions_are_real_and_reported)
+
+    def test_a_wrong_count(self):
+        self.lists(3, SAME)
+        self.record["latest 3"]["body"].update(decisions=2, contradicted=0)
+        self.noticed_by(decisions.contradictions_are_real_and_reported)
+
+
+class Reasons(AnalysisTest):
+    def explains(self, mention, entity, gain, terms):
+        body = {"entity": entity, "gain": gain, "terms": [{"score": score} for score in terms], "alternatives": []}
+        self.record.read("why", "explanation", 3, id=mention, body=body)
+
+    def tells(self, *changes):
+        self.record.stream("assignments 4", "assignments", 4, "a\te1\nb\te3\nc\te2\n")
+        self.record.read("changes", "changes", 4, listing="changes", body={"to": 4, "changes": changes, "next": None})
+
+    def test_what_is_so(self):
+        self.explains("a", "e1", 5, [7, -2])
+        self.tells(
+            {"kind": "created", "entity": "e3", "mentions": 1, "into": []},
+            {"kind": "split", "entity": "e1", "mentions": 1, "into": [{"entity": "e3", "mentions": 1}]},
+        )
+        self.is_allowed()
+
+    def test_terms_that_do_not_add_up(self):
+        self.explains("a", "e1", 5, [7, -1])
+        self.noticed_by(reasons.explanations_add_up)
+
+    def test_a_lone_mention_with_a_gain(self):
+        self.explains("c", "e2", 5, [5])
+        self.noticed_by(reasons.a_lone_mention_gains_nothing)
+
+    def test_a_split_that_is_not_told(self):
+        self.tells({"kind": "created", "entity": "e3", "mentions": 1, "into": []})
+        self.noticed_by(reasons.changes_are_those_of_the_assignments)
