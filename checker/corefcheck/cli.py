@@ -65,6 +65,7 @@ def _parser():
     local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; large-epoch needs 3000 or more")
+    local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 
     remote = command("remote", _remote, "checks a running service; the admin or write token is in COREF_TOKEN", [run])
@@ -108,7 +109,8 @@ def _local(arguments):
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, backlog=arguments.backlog)
+    options = {"backlog": arguments.backlog, "settings": arguments.set}
+    return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, **options)
 
 
 def _remote(arguments):

@@ -16,11 +16,11 @@ LAST_FAULT = "lose-all-segments"
 """So that the last snapshot is read from what is durable, and not from the nodes' copies of it."""
 
 
-def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, patience, seconds=math.inf):
+def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, settings, patience, seconds=math.inf):
     """Injects the faults of the plan in turn, and starts none after `seconds`."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with (Cluster if nodes > 1 else Served)(coref, record.folder, nodes, sandboxed, backlog) as cluster:
+    with (Cluster if nodes > 1 else Served)(coref, record.folder, nodes, sandboxed, backlog, settings) as cluster:
         workload = Workload(Api(record, cluster.token), coref, load, seed, patience)
         scene = Scene(cluster, workload, patience)
         if not wait_for(cluster.ready, patience):

@@ -57,16 +57,23 @@ def forgetful_voter(scene, empty):
 
 
 def corrupt_segments(scene, while_running):
+    """Every segment that a node has, be it its bookie's or one that it fetched."""
+    scene.expect_copies()
     node = scene.holder("node")
     if not while_running:
         node.kill()
     with scene.fault([node]):
-        for segment in sorted((node.folder / "segments").glob("*.segment")):
-            _corrupt(scene.rng, segment, may_truncate=not while_running)
+        files = sorted([*node.folder.glob("segments/*.segment"), *node.folder.glob("bookie/blobs/*")])
+        scene.record.probe("checker", files, "there are segments to corrupt")
+        for file in files:
+            _corrupt(scene.rng, file, may_truncate=not while_running)
         if while_running:
             scene.outlast()
-        else:
-            node.start()
+    # Copies that nobody reads are promised to be checked only daily, and at a start.
+    node.kill()
+    node.start()
+    scene.recover()
+    scene.expect_copies()
 
 
 def corrupt_files_of(scene, role):
@@ -96,13 +103,13 @@ def _corrupt(rng, path, may_truncate):
 
 
 def lose_all_segments(scene):
-    """Nodes answer from their own copies of segments, which can hide that the ledgers have lost one."""
+    """Nodes may answer from copies of segments that they fetched, which can hide that the ledgers have lost one."""
     nodes = scene.cluster.nodes
     for node in nodes:
         node.kill()
     with scene.fault(nodes):
         for node in nodes:
-            shutil.rmtree(node.folder / "segments")
+            shutil.rmtree(node.folder / "segments", ignore_errors=True)
     for node in nodes:
         node.start()
 

@@ -23,7 +23,7 @@ BACKLOG = 1000
 class Cluster:
     distributed = True
 
-    def __init__(self, coref, folder, size, sandboxed, backlog):
+    def __init__(self, coref, folder, size, sandboxed, backlog, settings):
         self.coref = coref
         self.folder = folder
         self.network = Namespaces() if sandboxed else Loopback()
@@ -33,6 +33,7 @@ class Cluster:
         self._size = size
         self.shards = 2 * size
         self.backlog = backlog
+        self._settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
         self._numbers = itertools.count(1)
         self.nodes = []
 
@@ -123,7 +124,7 @@ class Cluster:
             "--cores": 1,
             "--memory": MEMORY_MB,
         }
-        settings = ["--set", f"retention-seconds={RETENTION}", "--set", f"backlog={self.backlog}"]
+        settings = [word for setting in self._settings for word in ("--set", setting)]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
         node.start()
 
