@@ -25,7 +25,7 @@ final class Term {
   private static final Logger LOG = LoggerFactory.getLogger(Term.class);
 
   private static final Duration IDLE_POLL = Duration.ofMillis(200);
-  private static final Duration BURST_WINDOW = Duration.ofMillis(400);
+  private static final Duration BURST_WINDOW = Duration.ofMillis(200);
   private static final Duration CHORES_EVERY = Duration.ofMillis(500);
 
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */

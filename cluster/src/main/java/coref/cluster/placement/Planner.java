@@ -44,7 +44,7 @@ final class Planner {
     Planner planner = new Planner(old, nodes);
     planner.fillVacancies();
     planner.evenOut();
-    List<List<String>> ordered = Runners.balance(planner.planned);
+    List<List<String>> ordered = Runners.balance(planner.planned, node -> 1);
     List<Copies> copies = new ArrayList<>();
     for (int shard = 0; shard < old.shards(); shard++) {
       List<String> nodesOfShard = ordered.get(shard);

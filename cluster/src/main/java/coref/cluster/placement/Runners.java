@@ -11,19 +11,22 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Chooses which of a shard's nodes runs its tasks, so that the busiest node runs as few as can be.
+ * Chooses which of a shard's nodes runs its tasks, so that the busiest node is done as soon as can be.
  *
- * <p>A node hands a shard to its partner, who hands another on, until one reaches a node that runs
- * at least two fewer than the first. When no such chain is left the choice is optimal (Harvey et
+ * <p>A node hands a shard to its partner, who hands another on, until one reaches a node that would
+ * still be done before the first was. When no such chain is left the choice is optimal (Harvey et
  * al., "Semi-matchings for bipartite graphs and load balancing", 2003).
  */
 public final class Runners {
   private final List<List<String>> nodes = new ArrayList<>();
   private final SortedMap<String, Set<Integer>> runs = new TreeMap<>();
+  private final ToDoubleFunction<String> cost;
 
-  private Runners(List<List<String>> candidates) {
+  private Runners(List<List<String>> candidates, ToDoubleFunction<String> cost) {
+    this.cost = cost;
     for (List<String> ofShard : candidates) {
       ofShard.forEach(node -> runs.putIfAbsent(node, new TreeSet<>()));
       runs.get(ofShard.get(0)).add(nodes.size());
@@ -31,20 +34,37 @@ public final class Runners {
     }
   }
 
-  /** Each shard's one or two candidates, with its runner first. Changes as few as it must. */
-  public static List<List<String>> balance(List<List<String>> candidates) {
-    Runners runners = new Runners(candidates);
-    for (boolean improved = true; improved; ) {
-      improved = runners.runs.keySet().stream().anyMatch(runners::relieve);
-    }
+  /**
+   * Each shard's one or two candidates, with its runner first. Changes as few as it must.
+   *
+   * @param cost how long a node takes for a shard
+   */
+  public static List<List<String>> balance(
+      List<List<String>> candidates, ToDoubleFunction<String> cost) {
+    Runners runners = new Runners(candidates, cost);
+    while (runners.relieveEach()) {}
     return runners.nodes;
+  }
+
+  private boolean relieveEach() {
+    double least = runs.keySet().stream().mapToDouble(node -> time(node, 1)).min().orElse(0);
+    boolean improved = false;
+    for (String node : runs.keySet()) {
+      improved |= time(node, 0) > least && relieve(node);
+    }
+    return improved;
+  }
+
+  /** What a node would take with so many shards more. */
+  private double time(String node, int more) {
+    return (runs.get(node).size() + more) * cost.applyAsDouble(node);
   }
 
   private boolean relieve(String busy) {
     Map<String, Integer> reachedThrough = new HashMap<>();
     for (Queue<String> queue = new ArrayDeque<>(List.of(busy)); !queue.isEmpty(); ) {
       String node = queue.remove();
-      if (runs.get(node).size() <= runs.get(busy).size() - 2) {
+      if (time(node, 1) < time(busy, 0)) {
         while (!node.equals(busy)) {
           node = handOver(reachedThrough.get(node));
         }

@@ -5,13 +5,14 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Runners;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /** The executors that have joined the driver, how they are, and which of them get each shard. */
 final class Crew {
   private static final Logger LOG = LoggerFactory.getLogger(Crew.class);
+
+  /** The pace from which operators are told. */
+  private static final double SLOW = 2;
 
   /** A node's executor. */
   record Seat(String node, String executor, int cores) {
@@ -40,33 +44,24 @@ final class Crew {
   }
 
   /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
-  private record Situation(Placement placement, SortedMap<String, Seat> fit, Set<String> slow) {
+  private record Situation(
+      Placement placement, SortedMap<String, Seat> fit, Map<String, Double> costs) {
     List<List<Seat>> assign() {
-      List<List<String>> keepers =
-          IntStream.range(0, placement.shards()).mapToObj(this::keepers).toList();
-      List<List<String>> chosen = Runners.balance(keepers.stream().map(this::quickest).toList());
-      return Streams.zip(chosen.stream(), keepers.stream(), this::seats).toList();
+      List<List<String>> candidates =
+          IntStream.range(0, placement.shards()).mapToObj(this::candidates).toList();
+      return Runners.balance(candidates, costs::get).stream()
+          .map(nodes -> nodes.stream().map(fit::get).toList())
+          .toList();
     }
 
     /** The fit nodes that have the shard's files, or else one that will have to fetch them. */
-    private List<String> keepers(int shard) {
+    private List<String> candidates(int shard) {
       List<String> keepers =
-          placement.copies().get(shard).keepers().stream().filter(fit::containsKey).toList();
+          placement.copies().get(shard).keepers().stream()
+              .filter(fit::containsKey)
+              .limit(Placement.HOLDERS)
+              .toList();
       return keepers.isEmpty() ? List.of(Iterables.get(fit.keySet(), shard % fit.size())) : keepers;
-    }
-
-    private List<String> quickest(List<String> nodes) {
-      List<String> quick = nodes.stream().filter(node -> !slow.contains(node)).toList();
-      return (quick.isEmpty() ? nodes : quick).stream().limit(Placement.HOLDERS).toList();
-    }
-
-    /** A slow node is still better than no second one. */
-    private List<Seat> seats(List<String> chosen, List<String> keepers) {
-      return Stream.concat(chosen.stream(), keepers.stream())
-          .distinct()
-          .limit(Placement.HOLDERS)
-          .map(fit::get)
-          .toList();
     }
   }
 
@@ -74,7 +69,7 @@ final class Crew {
   private final Duration patience;
   private final LongSupplier nanoTime;
   private final Heartbeats heartbeats;
-  private final Stragglers stragglers = new Stragglers();
+  private final Paces paces = new Paces();
   private final SortedMap<String, Seat> seats = new TreeMap<>();
   private final Set<String> failed = new HashSet<>();
   private final Set<String> unreachable = new HashSet<>();
@@ -128,19 +123,15 @@ final class Crew {
     unreachable.add(executor);
   }
 
-  synchronized void overtaken(Seat seat) {
-    stragglers.overtaken(seat.node);
+  /** See {@link Paces#observe}. */
+  synchronized void observe(Map<String, Double> nanosAShard) {
+    paces.observe(nanosAShard);
   }
 
   /** Tries those again that have failed. */
   synchronized void forgive() {
     failed.clear();
     unreachable.clear();
-  }
-
-  synchronized void beginEpoch() {
-    forgive();
-    stragglers.beginEpoch();
   }
 
   synchronized boolean contains(Seat seat) {
@@ -157,7 +148,7 @@ final class Crew {
   }
 
   synchronized List<String> slow() {
-    return stragglers.resting().stream().sorted().toList();
+    return nodes().stream().filter(node -> paces.of(node) >= SLOW).toList();
   }
 
   /** The executors whose blocks can be had. */
@@ -205,7 +196,9 @@ final class Crew {
     if (fit.isEmpty()) {
       throw new IOException("No executor is in good order. See logs/executor.log on any node.");
     }
-    Situation now = new Situation(placement.get(), fit, stragglers.resting());
+    Map<String, Double> costs = new HashMap<>();
+    fit.forEach((node, seat) -> costs.put(node, paces.of(node) / seat.cores));
+    Situation now = new Situation(placement.get(), fit, costs);
     if (!now.equals(situation)) {
       situation = now;
       assignment = now.assign();

@@ -52,7 +52,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    crew.beginEpoch();
+    crew.forgive();
     try {
       crew.awaitExecutors();
     } catch (InterruptedException e) {
@@ -90,7 +90,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     return crew.nodes();
   }
 
-  /** The nodes that get no more tasks in the latest epoch, because they were slow. */
+  /** The nodes that have lately taken twice as long as others, and so run fewer shards. */
   public List<String> slow() {
     return crew.slow();
   }

@@ -159,7 +159,9 @@ final class StageRunner {
     }
     for (Step step : ended.stream().map(end -> end.task().step()).collect(toSet())) {
       if (step.missing(reachable).isEmpty()) {
-        tasks.overtaken(step).forEach(crew::overtaken);
+        if (step == stage) {
+  crew.observe(tasks.nanosAShard(step));
+}
         tasks.cancel(step);
       }
     }

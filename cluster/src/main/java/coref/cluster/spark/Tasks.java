@@ -1,18 +1,20 @@
 package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import coref.cluster.spark.Crew.Seat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
@@ -104,13 +106,30 @@ final class Tasks {
   }
 
   /**
-   * The seats of tasks that still run, although one that began later has done some of their parts.
+   * For each node, its time for an ordinary shard of a stage that has just ended. That leaves out
+   * its slowest, since a heavy shard is slow anywhere. A task that has been overtaken by one that
+   * began later counts with its time so far.
    */
-  Set<Seat> overtaken(Step step) {
-    return running.get(step).stream()
-        .filter(task -> done.get(step).stream().anyMatch(end -> end.task.repeats(task)))
-        .map(Running::seat)
-        .collect(toSet());
+  Map<String, Double> nanosAShard(Step stage) {
+    Map<String, LongSummaryStatistics> shardsOf = new HashMap<>();
+    for (Ended end : done.get(stage)) {
+      var shards = shardsOf.computeIfAbsent(end.task.seat.node(), n -> new LongSummaryStatistics());
+      ((Reply.Done) end.reply).outcomes().forEach(outcome -> shards.accept(outcome.nanos()));
+    }
+    Map<String, Double> nanos = new HashMap<>(Maps.transformValues(shardsOf, Tasks::ordinary));
+    for (Running task : running.get(stage)) {
+      if (done.get(stage).stream().anyMatch(end -> end.task.repeats(task))) {
+        double soFar = System.nanoTime() - task.began;
+        nanos.put(task.seat.node(), soFar / task.order.parts().size());
+      }
+    }
+    return nanos;
+  }
+
+  private static double ordinary(LongSummaryStatistics shards) {
+    return shards.getCount() == 1
+        ? shards.getSum()
+        : (shards.getSum() - shards.getMax()) / (shards.getCount() - 1.0);
   }
 
   /** What the tasks that are done spent on the exchange. */

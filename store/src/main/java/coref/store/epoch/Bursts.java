@@ -9,38 +9,66 @@ import java.time.Duration;
 
 /**
  * Lets a burst of mentions arrive before the log is cut. An epoch that began with a day's first
- * request would cost seconds however little it held, and the rest of the day would wait for it.
+ * request, or without its last, would cost seconds however little it held.
  */
 final class Bursts {
-  /** More than this in one window is a burst. A steady feed stays below, and waits one window. */
-  private static final int MENTIONS_A_WINDOW = 1_000;
+  /** More than this in one window is a burst. A steady feed stays below. */
+  private static final int MENTIONS_A_WINDOW = 500;
 
-  static final int MOST_WINDOWS = 20;
+  /** A request that a busy gateway holds can be this far behind the others. */
+  private static final int QUIET_WINDOWS = 4;
+
+  /** After a few mentions out of the blue, to see whether they begin a burst. */
+  private static final int FIRST_WINDOWS = 2;
+
+  static final int MOST_WINDOWS = 40;
 
   private static final int EPOCH_TO_WAIT = 25;
-  private static final int WINDOWS_FOR_A_RETRY = 4;
+  private static final int WINDOWS_FOR_A_RETRY = 8;
 
-  private Bursts() {}
+  private final IngestLog log;
+  private final Duration window;
+  private boolean wasBurst;
 
-  /**
-   * Waits after an epoch for the feeds that it kept out, which try again every second or so. The
-   * longer it took, the likelier there are some, and the less a wait matters.
-   */
-  static void awaitRefused(Duration epoch, Duration window) throws InterruptedException {
-    long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
-    MILLISECONDS.sleep(Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()));
+  /** How long the log has grown unwatched during an epoch of a steady feed, or zero. */
+  private Duration steadyFor = Duration.ZERO;
+
+  Bursts(IngestLog log, Duration window) {
+    this.log = log;
+    this.window = window;
   }
 
-  /** The first cut after the one given that was preceded by a quiet window, or the last allowed. */
-  static Cut awaitEnd(IngestLog log, Cut cut, Duration window)
-      throws IOException, InterruptedException {
-    for (int windows = 0; windows < MOST_WINDOWS && !window.isZero(); windows++) {
+  /**
+   * Waits after a burst's epoch for the feeds that it kept out, which try again every second or so.
+   * The longer it took, the likelier there are some, and the less a wait matters.
+   */
+  void published(Duration epoch) throws InterruptedException {
+    steadyFor = wasBurst ? Duration.ZERO : epoch;
+    if (wasBurst) {
+      long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
+      MILLISECONDS.sleep(Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()));
+    }
+  }
+
+  void idle() {
+    steadyFor = Duration.ZERO;
+  }
+
+  /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
+  Cut awaitEnd(Cut published, Cut cut) throws IOException, InterruptedException {
+    if (window.isZero()) {
+      return cut;
+    }
+    long unwatched = steadyFor.dividedBy(window);
+    wasBurst = cut.mentionsSince(published) > MENTIONS_A_WINDOW * Math.max(1, unwatched);
+    int wanted = wasBurst ? QUIET_WINDOWS : unwatched > 0 ? 0 : FIRST_WINDOWS;
+    for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS; windows++) {
       Thread.sleep(window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
-      if (cut.mentionsSince(before) <= MENTIONS_A_WINDOW) {
-        break;
-      }
+      boolean quiet = cut.mentionsSince(before) <= MENTIONS_A_WINDOW;
+      wasBurst |= !quiet;
+      wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
     }
     return cut;
   }

@@ -35,7 +35,7 @@ public final class EpochLoop implements AutoCloseable {
   /**
    * @param retention how long a snapshot is kept after the next one was published
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
-   * @param burstWindow how long the log must grow slowly before it is cut; zero where epochs are
+   * @param burstWindow how often the log is looked at while a burst may be arriving; zero where epochs are
    *     cheap
    * @param search how each epoch searches, and how much of a refit it takes on
    */
@@ -67,6 +67,7 @@ public final class EpochLoop implements AutoCloseable {
   private final EpochBuilder builder;
   private final Loader loader;
   private final Settings settings;
+  private final Bursts bursts;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
@@ -86,6 +87,7 @@ public final class EpochLoop implements AutoCloseable {
     this.builder = builder;
     this.loader = loader;
     this.settings = settings;
+    this.bursts = new Bursts(storage.log(), settings.burstWindow());
   }
 
   /**
@@ -137,9 +139,10 @@ public final class EpochLoop implements AutoCloseable {
     if (LogSource.between(base.cut(), cut).isEmpty()
         && base.resolution().settled()
         && refitRequests == base.refitRequests()) {
+      bursts.idle();
       return false;
     }
-    cut = Bursts.awaitEnd(storage.log(), cut, settings.burstWindow());
+    cut = bursts.awaitEnd(base.cut(), cut);
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests);
@@ -152,7 +155,7 @@ public final class EpochLoop implements AutoCloseable {
         next.report().millis(),
         next.resolution().mentions(),
         next.resolution().entities());
-    Bursts.awaitRefused(Duration.ofMillis(next.report().millis()), settings.burstWindow());
+    bursts.published(Duration.ofMillis(next.report().millis()));
     return true;
   }
 

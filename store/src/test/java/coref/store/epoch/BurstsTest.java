@@ -14,12 +14,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BurstsTest {
+  private static final Duration WINDOW = Duration.ofMillis(1);
+
   /** Between one cut and the next, so many mentions arrive. */
   private record GrowingLog(PrimitiveIterator.OfLong arrivals) implements IngestLog {
     @Override
     public Cut cut(Cut previous) {
-      long mentions = previous.of(0).mentions() + arrivals.nextLong();
-      return new Cut(new TreeMap<>(Map.of(0L, new Cut.Position(mentions, mentions))));
+      return cutAt(previous.of(0).mentions() + arrivals.nextLong());
     }
 
     @Override
@@ -39,22 +40,42 @@ class BurstsTest {
   }
 
   @Test
-  void aBurstIsTakenWhole() throws Exception {
-    assertThat(takenFrom(LongStream.of(20_000, 30_000, 10, 7))).isEqualTo(50_010);
+  void aBurstIsTakenWholeAlthoughItsLastRequestLags() throws Exception {
+    Bursts bursts = over(LongStream.of(20_000, 30_000, 0, 0, 0, 6_000, 10, 0, 0, 0, 7));
+    assertThat(taken(bursts, 0)).isEqualTo(56_010);
   }
 
   @Test
-  void aSteadyFeedWaitsOneWindow() throws Exception {
-    assertThat(takenFrom(LongStream.generate(() -> 500))).isEqualTo(500);
+  void aSteadyFeedWaitsOnlyBeforeItsFirstEpoch() throws Exception {
+    Bursts bursts = over(LongStream.generate(() -> 300));
+    assertThat(taken(bursts, 300)).isEqualTo(900);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+  }
+
+  @Test
+  void aBurstThatBeganDuringAnEpochIsWaitedFor() throws Exception {
+    Bursts bursts = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
+    taken(bursts, 1);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 20_000)).isEqualTo(29_000);
   }
 
   @Test
   void aBurstWithoutEndDoesNotStopTheEpochs() throws Exception {
-    assertThat(takenFrom(LongStream.generate(() -> 5_000))).isEqualTo(5_000L * Bursts.MOST_WINDOWS);
+    assertThat(taken(over(LongStream.generate(() -> 5_000)), 0))
+        .isEqualTo(5_000L * Bursts.MOST_WINDOWS);
   }
 
-  private static long takenFrom(LongStream arrivals) throws Exception {
-    return Bursts.awaitEnd(new GrowingLog(arrivals.iterator()), Cut.EMPTY, Duration.ofMillis(1))
-        .mentionsSince(Cut.EMPTY);
+  private static Bursts over(LongStream arrivals) {
+    return new Bursts(new GrowingLog(arrivals.iterator()), WINDOW);
+  }
+
+  private static long taken(Bursts bursts, long waiting) throws Exception {
+    return bursts.awaitEnd(Cut.EMPTY, cutAt(waiting)).mentionsSince(Cut.EMPTY);
+  }
+
+  private static Cut cutAt(long mentions) {
+    return new Cut(new TreeMap<>(Map.of(0L, new Cut.Position(mentions, mentions))));
   }
 }
