@@ -14,7 +14,8 @@ import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Chooses which of a shard's nodes runs its tasks, so that the busiest node is done as soon as can be.
+ * Chooses which of a shard's nodes runs its tasks, so that the busiest node is done as soon as can
+ * be.
  *
  * <p>A node hands a shard to its partner, who hands another on, until one reaches a node that would
  * still be done before the first was. When no such chain is left the choice is optimal (Harvey et

@@ -4,13 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Runners;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,11 +34,6 @@ final class Crew {
     /** In Spark's notation. */
     String location() {
       return "executor_" + hostOf(node) + "_" + executor;
-    }
-
-    /** Deals parts to its cores, in order. */
-    List<List<Integer>> deal(List<Integer> parts) {
-      return Lists.partition(parts, (parts.size() + cores - 1) / cores);
     }
   }
 

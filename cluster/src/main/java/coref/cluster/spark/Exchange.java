@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
 
 /** One task's side of the shuffle: the mail and writes that it reads, and those that it leaves. */
 final class Exchange {
-  private final ShuffleFiles files;
+  private final Shuffle files;
   private final WritesCache cache;
   private final int shuffle;
   private final long task;
@@ -27,7 +27,7 @@ final class Exchange {
   private final ByteWriter header = new ByteWriter();
   private long nanos;
 
-  Exchange(ShuffleFiles files, WritesCache cache, int shuffle, long task) {
+  Exchange(Shuffle files, WritesCache cache, int shuffle, long task) {
     this.files = files;
     this.cache = cache;
     this.shuffle = shuffle;

@@ -21,13 +21,15 @@ import java.util.stream.IntStream;
  * lineage could only repeat whole tasks, and no other node has the files of all of a task's shards.
  */
 final class Lineage {
+  private final Plan plan;
   private final Routes routes;
   private final List<byte[]> segments;
   private final int[] firstShardOf;
   private final List<Step> steps = new ArrayList<>();
 
-  Lineage(Manifest base, Routes routes) {
-    this.routes = routes;
+  Lineage(Manifest base, Plan plan) {
+    this.plan = plan;
+    this.routes = plan.routes();
     this.segments = base.segments().stream().map(Lineage::pack).toList();
     this.firstShardOf = new int[routes.bundles()];
     for (int shard = routes.shards() - 1; shard >= 0; shard--) {
@@ -41,8 +43,8 @@ final class Lineage {
     return out.toBytes();
   }
 
-  Routes routes() {
-    return routes;
+  Plan plan() {
+    return plan;
   }
 
   /** Adds a stage, after a relay if it has mail to come in two hops. */

@@ -18,7 +18,9 @@ final class Paces {
   /** Every node is taken to have been typical for this long, so that short stages say little. */
   private static final double PRIOR_NANOS = Duration.ofMillis(150).toNanos();
 
-  /** A shard that moves has to fetch its writes and read its files, so small changes are ignored. */
+  /**
+   * A shard that moves has to fetch its writes and read its files, so small changes are ignored.
+   */
   private static final double LEAST_CHANGE = 1.2;
 
   private static final class Evidence {

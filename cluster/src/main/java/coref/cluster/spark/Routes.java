@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
 /**
  * Which way mail goes between shards, for the length of an epoch.
  *
- * <p>A <em>bundle</em> is the shards that one core had when the epoch began. With few bundles, a
- * task leaves one block for each. With many, they stand in a square grid and each is also a
+ * <p>A <em>bundle</em> is the shards of one task when the epoch began. With few bundles, a task
+ * leaves one block for each. With many, they stand in a square grid and each is also a
  * <em>relay</em>: a task leaves one block for each row, a relay in that row collects the blocks of
  * its share of the senders, and leaves one for each column. So a task reads about as many blocks as
  * the grid is wide.

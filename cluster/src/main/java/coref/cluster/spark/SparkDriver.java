@@ -2,17 +2,12 @@ package coref.cluster.spark;
 
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
-import coref.cluster.spark.Crew.Seat;
 import coref.store.Manifest;
 import coref.store.epoch.EpochWorkers;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -42,7 +37,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     Duration patience = Duration.ofMillis(spark.conf().getTimeAsMs("spark.coref.executorWait"));
     crew = new Crew(() -> placement.get(), patience, System::nanoTime);
     spark.addSparkListener(new CrewListener(crew));
-    jobs = new Jobs(spark);
+    jobs = new SparkJobs(spark);
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */
@@ -52,29 +47,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    crew.forgive();
-    try {
-      crew.awaitExecutors();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Stopped while waiting for executors");
-    }
     int twoHopsAbove = Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove"));
-    Lineage lineage = new Lineage(base, Routes.of(bundles(), twoHopsAbove));
+    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, twoHopsAbove));
     workers = new SparkWorkers(jobs, crew, lineage, ++shuffle, this::sweep);
     return workers;
-  }
-
-  /** The shards of each core. */
-  private List<List<Integer>> bundles() throws IOException {
-    List<List<Seat>> seats = crew.assignment();
-    Map<Seat, List<Integer>> shardsOf = new LinkedHashMap<>();
-    for (int shard = 0; shard < seats.size(); shard++) {
-      shardsOf.computeIfAbsent(seats.get(shard).get(0), seat -> new ArrayList<>()).add(shard);
-    }
-    List<List<Integer>> bundles = new ArrayList<>();
-    shardsOf.forEach((seat, shards) -> bundles.addAll(seat.deal(shards)));
-    return bundles;
   }
 
   /** Has the executors delete the epoch's files, without waiting for any. */

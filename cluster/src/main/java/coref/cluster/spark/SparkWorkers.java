@@ -32,7 +32,7 @@ final class SparkWorkers implements EpochWorkers {
 
   @Override
   public Sharding sharding() {
-    return new Sharding(lineage.routes().shards());
+    return new Sharding(lineage.plan().routes().shards());
   }
 
   @Override
@@ -52,9 +52,7 @@ final class SparkWorkers implements EpochWorkers {
       running = null;
     }
     List<Outcome> outcomes =
-        IntStream.range(0, lineage.routes().shards())
-            .mapToObj(s -> step.output(s).outcome())
-            .toList();
+        IntStream.range(0, sharding().shards()).mapToObj(s -> step.output(s).outcome()).toList();
     reports.add(report(stage, System.nanoTime() - began, outcomes, tasks));
     Tally tally = new Tally();
     outcomes.forEach(outcome -> tally.add(outcome.tally()));
@@ -65,7 +63,7 @@ final class SparkWorkers implements EpochWorkers {
     return StageReport.of(
             stage.name(),
             wallNanos,
-            lineage.routes().bundles(),
+            lineage.plan().cores(),
             outcomes.stream().mapToLong(Outcome::nanos).toArray(),
             outcomes.stream().mapToLong(Outcome::bytesSent).sum())
         .onCluster(tasks.exchangeNanos(), tasks.lastToEnd().node());

@@ -5,8 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import coref.cluster.placement.Placement;
 import coref.cluster.spark.Crew.Seat;
 import coref.cluster.spark.Tasks.Ended;
 import coref.cluster.spark.Tasks.Running;
@@ -39,14 +43,11 @@ final class StageRunner {
 
   private static final Duration LONG_PATIENCE = Duration.ofSeconds(12);
 
-  /** Once on each holder. */
-  private static final int FAILURES_A_SHARD = 2;
-
   private final Crew crew;
   private final Lineage lineage;
   private final Step stage;
   private final Tasks tasks;
-  private final Multiset<Integer> failures = HashMultiset.create();
+  private final Multimap<Integer, Seat> failedOn = HashMultimap.create();
   private Duration patience = SHORT_PATIENCE;
   private boolean repeating;
 
@@ -71,8 +72,11 @@ final class StageRunner {
           }
           LOG.warn("{}; trying again", failure);
           MILLISECONDS.sleep(PAUSE.toMillis() * attempt);
-          crew.forgive();
-          failures.clear();
+          // The last attempt goes to a third node, which first has to fetch the shard.
+          if (attempt < ATTEMPTS - 1 || crew.hasSharedFault()) {
+            crew.forgive();
+            failedOn.clear();
+          }
         }
       }
     } finally {
@@ -91,13 +95,11 @@ final class StageRunner {
     List<Integer> idle =
         step.missing(reachable).stream().filter(part -> !covered.contains(part)).toList();
     List<List<Seat>> seats = crew.assignment();
-    if (!idle.isEmpty()) {
-      if (step.hasRun() && !repeating) {
-        repeating = true;
-        LOG.warn("Output is lost: running {} again from {} on", idle, step.work().name());
-      }
-      launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0));
-    } else {
+    if (step.hasRun() && !repeating) {
+      repeating = true;
+      LOG.warn("Output is lost: running {} again from {} on", idle, step.work().name());
+    }
+    if (!launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0), live)) {
       backUp(step, live, seats, reachable);
     }
     tasks.failUnless(crew::contains, "its executor has left");
@@ -123,25 +125,30 @@ final class StageRunner {
             .filter(part -> copies.count(part) == 1 && step.isMissing(part, reachable))
             .filter(
                 part ->
-                    spare.apply(part) != null && !failures.contains(lineage.shardOf(step, part)))
+                    spare.apply(part) != null && !failedOn.containsKey(lineage.shardOf(step, part)))
             .toList();
-    if (!parts.isEmpty()) {
-      launch(step, parts, spare);
-    }
+    launch(step, parts, spare, live);
   }
 
-  private void launch(Step step, List<Integer> parts, Function<Integer, Seat> seatOf) {
+  /** Gives each free core a task, and returns whether there was any. The other parts wait. */
+  private boolean launch(
+      Step step, List<Integer> parts, Function<Integer, Seat> seatOf, List<Running> live) {
+    Multiset<Seat> busy = HashMultiset.create(Lists.transform(live, Running::seat));
+    int most = lineage.plan().partsATask(step.work());
     List<Jobs.Task> job = new ArrayList<>();
     parts.stream()
         .sorted(lineage.byBundle(step))
         .collect(groupingBy(seatOf, LinkedHashMap::new, toList()))
         .forEach(
             (seat, own) ->
-                seat.deal(own)
-                    .forEach(
-                        share ->
-                            job.add(new Jobs.Task(seat, lineage.order(step, share, patience)))));
-    tasks.launch(step, job);
+                Plan.deal(own, seat.cores(), most).stream()
+                    .limit(Math.max(0, seat.cores() - busy.count(seat)))
+                    .map(share -> new Jobs.Task(seat, lineage.order(step, share, patience)))
+                    .forEach(job::add));
+    if (!job.isEmpty()) {
+      tasks.launch(step, job);
+    }
+    return !job.isEmpty();
   }
 
   private void settle(List<Ended> ended) throws IOException {
@@ -160,8 +167,8 @@ final class StageRunner {
     for (Step step : ended.stream().map(end -> end.task().step()).collect(toSet())) {
       if (step.missing(reachable).isEmpty()) {
         if (step == stage) {
-  crew.observe(tasks.nanosAShard(step));
-}
+          crew.observe(tasks.nanosAShard(step));
+        }
         tasks.cancel(step);
       }
     }
@@ -192,7 +199,9 @@ final class StageRunner {
     crew.failed(task.seat());
     boolean hopeless = crew.hasSharedFault();
     for (int part : task.order().parts()) {
-      hopeless |= failures.add(lineage.shardOf(task.step(), part), 1) + 1 >= FAILURES_A_SHARD;
+      int shard = lineage.shardOf(task.step(), part);
+      hopeless |=
+          failedOn.put(shard, task.seat()) && failedOn.get(shard).size() >= Placement.HOLDERS;
     }
     return hopeless;
   }

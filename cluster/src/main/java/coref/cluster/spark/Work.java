@@ -6,11 +6,11 @@ import coref.inference.stage.Stage;
 import coref.model.ByteReader;
 import coref.store.Segment;
 import coref.store.epoch.ShardTask;
+import coref.store.epoch.Site;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** What the tasks of one Spark job do on their executors. */
@@ -18,7 +18,7 @@ sealed interface Work extends Serializable {
   String name();
 
   /** Carries out one task's order, and returns each shard's outcome. */
-  List<Outcome> run(Order order, Worker worker, Exchange exchange)
+  List<Outcome> run(Order order, Site site, Exchange exchange)
       throws IOException, InterruptedException;
 
   /** A stage. Its shuffle file has the mail first, and then a partition for each shard's writes. */
@@ -34,7 +34,7 @@ sealed interface Work extends Serializable {
     }
 
     @Override
-    public List<Outcome> run(Order order, Worker worker, Exchange exchange)
+    public List<Outcome> run(Order order, Site site, Exchange exchange)
         throws IOException, InterruptedException {
       Map<Integer, List<Packet>> mail = exchange.receive(order, Packet::to);
       Outcome[] outcomes = new Outcome[order.parts().size()];
@@ -45,9 +45,9 @@ sealed interface Work extends Serializable {
         ShardTask.Result result =
             new ShardTask(stage, new Sharding(routes.shards()), shard, base)
                 .run(
-                    worker.site(),
+                    site,
                     exchange.writes(Block.unpack(rows.writes()), order.patience()),
-                    Objects.requireNonNull(mail.remove(shard)));
+                    mail.remove(shard));
         for (Packet packet : result.packets()) {
           int to = routes.bundleOf()[packet.to()];
           exchange.send(routes.hasRelays() ? routes.row(to) : routes.column(to), packet);
@@ -73,7 +73,7 @@ sealed interface Work extends Serializable {
     }
 
     @Override
-    public List<Outcome> run(Order order, Worker worker, Exchange exchange)
+    public List<Outcome> run(Order order, Site site, Exchange exchange)
         throws IOException, InterruptedException {
       char[] bundleOf = routes.bundleOf();
       exchange
@@ -96,7 +96,7 @@ sealed interface Work extends Serializable {
     }
 
     @Override
-    public List<Outcome> run(Order order, Worker worker, Exchange exchange) {
+    public List<Outcome> run(Order order, Site site, Exchange exchange) {
       return List.of();
     }
   }

@@ -3,7 +3,7 @@ package coref.cluster.spark;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import coref.cluster.node.Niceness;
-import coref.cluster.spark.ShuffleFiles.UndeliveredException;
+import coref.cluster.spark.Shuffle.UndeliveredException;
 import coref.store.epoch.Site;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -23,8 +23,8 @@ final class Worker {
   private final Site site;
   private final StallGuard stallGuard;
   private final WritesCache cache = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
-  private final Supplier<ShuffleFiles> files =
-      Suppliers.memoize(() -> new ShuffleFiles(SparkEnv.get()));
+  private final Supplier<SparkShuffle> files =
+      Suppliers.memoize(() -> new SparkShuffle(SparkEnv.get()));
   private boolean warm;
 
   private Worker(String node, Site site, StallGuard stallGuard) {
@@ -45,10 +45,6 @@ final class Worker {
     return node;
   }
 
-  Site site() {
-    return site;
-  }
-
   Reply run(int shuffle, Work work, Order order, TaskContext task) {
     stallGuard.watch(task);
     try {
@@ -56,7 +52,7 @@ final class Worker {
         forgetEpoch();
       }
       Exchange exchange = new Exchange(files.get(), cache, shuffle, task.taskAttemptId());
-      return exchange.commit(work.run(order, this, exchange));
+      return exchange.commit(work.run(order, site, exchange));
     } catch (UndeliveredException e) {
       return new Reply.Undelivered(e.executor, e.getMessage());
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -70,7 +70,8 @@ class PlannerTest {
         settledOn(nodes(8)).copies().stream()
             .map(copies -> copies.holders().stream().filter(node -> !node.equals("n0")).toList())
             .toList();
-    List<String> runners = Runners.balance(survivors, node -> 1).stream().map(nodes -> nodes.get(0)).toList();
+    List<String> runners =
+        Runners.balance(survivors, node -> 1).stream().map(nodes -> nodes.get(0)).toList();
     for (String node : nodes(8)) {
       assertThat(runners.stream().filter(node::equals).count()).isLessThanOrEqualTo(5);
     }

@@ -36,7 +36,7 @@ final class SparkRig implements AutoCloseable {
   private final Map<String, Process> executors = new TreeMap<>();
   private int term;
 
-  /** Nodes are called node_0 and so on. Shard s runs on node s mod n. */
+  /** Nodes are called node_0 and so on. */
   SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> settings)
       throws IOException {
     this.dir = dir;
@@ -48,13 +48,7 @@ final class SparkRig implements AutoCloseable {
       nodes.add(config(i, cores, shards, settings));
       new ObjectMapper().writeValue(folder.resolve("node.json").toFile(), nodes.get(i));
     }
-    List<Copies> copies = new ArrayList<>();
-    for (int shard = 0; shard < shards; shard++) {
-      int second = shard + 1 + (shard / nodeCount) % (nodeCount - 1);
-      List<String> holders = List.of(name(shard % nodeCount), name(second % nodeCount));
-      copies.add(new Copies(holders, holders));
-    }
-    placement = new Placement(copies);
+    placement = placement(nodeCount, shards);
     startDriver(Map.of());
   }
 
@@ -88,7 +82,18 @@ final class SparkRig implements AutoCloseable {
         settings);
   }
 
-  private static String name(int node) {
+  /** Shard s runs on node s mod n, and a node's shards have different second holders. */
+  static Placement placement(int nodes, int shards) {
+    List<Copies> copies = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      int second = shard + 1 + (shard / nodes) % (nodes - 1);
+      List<String> holders = List.of(name(shard % nodes), name(second % nodes));
+      copies.add(new Copies(holders, holders));
+    }
+    return new Placement(copies);
+  }
+
+  static String name(int node) {
     return "node_" + node;
   }
 

@@ -35,8 +35,8 @@ public final class EpochLoop implements AutoCloseable {
   /**
    * @param retention how long a snapshot is kept after the next one was published
    * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
-   * @param burstWindow how often the log is looked at while a burst may be arriving; zero where epochs are
-   *     cheap
+   * @param burstWindow how often the log is looked at while a burst may be arriving; zero where
+   *     epochs are cheap
    * @param search how each epoch searches, and how much of a refit it takes on
    */
   public record Settings(

@@ -31,24 +31,9 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.ShuffleBlockId;
 import scala.Option;
 
-/**
- * An executor's files in Spark's shuffle, and its way to the others'. An attempt at an epoch is one
- * shuffle, and each task leaves one file in it.
- */
-final class ShuffleFiles {
+/** Spark's shuffle files and its transfer service, with one request for each other executor. */
+final class SparkShuffle implements Shuffle {
   private static final int BUFFER_BYTES = 64 << 10;
-
-  /** Another executor did not hand over a block. */
-  static final class UndeliveredException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    final String executor;
-
-    UndeliveredException(Block block, String why) {
-      super(why);
-      this.executor = block.holder().executor();
-    }
-  }
 
   /** A block's bytes, or why there are none. */
   private record Arrival(String name, byte[] bytes, Throwable failure) {}
@@ -59,14 +44,15 @@ final class ShuffleFiles {
   private final List<Long> tasks = new ArrayList<>();
   private int current = -1;
 
-  ShuffleFiles(SparkEnv spark) {
+  SparkShuffle(SparkEnv spark) {
     blocks = spark.blockManager();
     resolver = (IndexShuffleBlockResolver) spark.blockingShuffleManager().shuffleBlockResolver();
     BlockManagerId id = blocks.blockManagerId();
     holder = new Holder(id.executorId(), id.host(), id.port());
   }
 
-  Holder holder() {
+  @Override
+  public Holder holder() {
     return holder;
   }
 
@@ -81,8 +67,8 @@ final class ShuffleFiles {
     return true;
   }
 
-  /** Fails rather than fill the disk. */
-  void write(int shuffle, long task, SortedMap<Integer, List<byte[]>> partitions)
+  @Override
+  public void write(int shuffle, long task, SortedMap<Integer, List<byte[]>> partitions)
       throws IOException {
     long[] lengths = new long[partitions.lastKey() + 1];
     long total = 0;
@@ -115,13 +101,8 @@ final class ShuffleFiles {
     resolver.writeMetadataFileAndCommit(shuffle, task, lengths, new long[0], file);
   }
 
-  /**
-   * Hands each block to the reader, on this thread, in any order. There is one request for each
-   * other executor.
-   *
-   * @param patience how long to wait for the next block
-   */
-  void fetch(
+  @Override
+  public void fetch(
       int shuffle, Collection<Block> wanted, Duration patience, BiConsumer<Block, byte[]> reader)
       throws IOException, InterruptedException {
     Map<Holder, List<Block>> byHolder = wanted.stream().collect(groupingBy(Block::holder));
