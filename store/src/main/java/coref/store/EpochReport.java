@@ -3,14 +3,17 @@ package coref.store;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.Serializable;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Where an epoch's time and bytes went.
  *
  * @param totals the search's counts over the epoch
- * @param rounds the same for each round
+ * @param rounds the same for each {@link #round}
  */
 public record EpochReport(
     long millis,
@@ -21,6 +24,21 @@ public record EpochReport(
     implements Serializable {
 
   public static final EpochReport NONE = new EpochReport(0, 0, List.of(), Map.of(), List.of());
+
+  /** A round's counts, with the time and bytes of its stages, and which had the slowest task. */
+  public static Map<String, Long> round(
+      Map<String, Long> counts, IntStream ownStages, List<StageReport> stages) {
+    Map<String, Long> round = new TreeMap<>(counts);
+    List<Integer> own = ownStages.boxed().toList();
+    for (int stage : own) {
+      round.merge("millis", stages.get(stage).millis(), Long::sum);
+      round.merge("bytes_sent", stages.get(stage).bytesSent(), Long::sum);
+    }
+    own.stream()
+        .max(Comparator.comparingLong(stage -> stages.get(stage).slowestMillis()))
+        .ifPresent(stage -> round.put("slowest_stage", (long) stage));
+    return round;
+  }
 
   /**
    * One stage. What is left of its wall time on all cores, after tasks and exchange, was spent

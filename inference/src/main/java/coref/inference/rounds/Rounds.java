@@ -110,8 +110,6 @@ final class Rounds {
   }
 
   private Tally run(Stage stage) {
-    Tally tally = workers.run(stage);
-    current().add(tally);
-    return tally;
+    return workers.run(stage, current());
   }
 }
