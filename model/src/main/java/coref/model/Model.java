@@ -122,6 +122,10 @@ public final class Model {
         != new ByteReader(Arrays.copyOfRange(bytes, end, bytes.length)).fixed64()) {
       throw new BadInputException("the model is damaged: its checksum is wrong; copy it again");
     }
-    return new Model(in.varint(), Weights.read(in, true), Weights.read(in, false));
+    try {
+      return new Model(in.varint(), Weights.read(in, true), Weights.read(in, false));
+    } catch (IndexOutOfBoundsException e) {
+      throw new BadInputException("the model was not written by coref; fit it again");
+    }
   }
 }

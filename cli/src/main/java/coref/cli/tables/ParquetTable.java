@@ -2,6 +2,7 @@ package coref.cli.tables;
 
 import coref.model.BadInputException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
@@ -21,13 +23,15 @@ import org.apache.parquet.schema.Type;
 
 /** A Parquet file, read one row group at a time. */
 final class ParquetTable implements Table {
+  private static final String NOT_PARQUET = "this is not Parquet, or is cut short; fetch it again";
+
   private final ParquetFileReader file;
   private final MessageType schema;
   private RecordReader<Group> rows;
   private long left;
   private long number;
 
-  ParquetTable(Path path) {
+  ParquetTable(Path path) throws IOException {
     try {
       file =
           ParquetFileReader.open(
@@ -36,9 +40,22 @@ final class ParquetTable implements Table {
                   .usePageChecksumVerification(true)
                   .build());
     } catch (IOException | RuntimeException e) {
-      throw new BadInputException("this is not Parquet, or is cut short; fetch it again");
+      throw new BadInputException(NOT_PARQUET);
     }
     schema = file.getFileMetaData().getSchema();
+    if (!fits(file.getRowGroups(), Files.size(path))) {
+      file.close();
+      throw new BadInputException(NOT_PARQUET);
+    }
+  }
+
+  /** The library would allocate whatever the footer claims that the columns take. */
+  private static boolean fits(List<BlockMetaData> groups, long fileBytes) {
+    return groups.stream()
+            .flatMap(group -> group.getColumns().stream())
+            .mapToDouble(column -> Math.abs((double) column.getTotalSize()))
+            .sum()
+        <= fileBytes;
   }
 
   @Override

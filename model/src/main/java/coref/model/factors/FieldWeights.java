@@ -29,7 +29,7 @@ public record FieldWeights(
 
   static FieldWeights read(ByteReader in) {
     int number = in.count();
-    double[] given = new double[in.count()];
+    double[] given = new double[in.items()];
     FieldWeights weights = new FieldWeights(number, next(in), next(in), next(in), next(in), given);
     for (int i = 0; i < given.length; i++) {
       given[i] = next(in);
