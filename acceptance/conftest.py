@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import pytest
+from coref import Client
 from running import Service, coref, started
 
 
@@ -18,3 +19,8 @@ def service(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
     with started(folder / "data", request.config.getoption("--nodes")) as running:
         running.run("ingest", folder / "corpus" / "base.ndjson", "--wait")
         yield running
+
+
+@pytest.fixture(scope="session")
+def client(service: Service) -> Client:
+    return Client(service.url, service.token, retry_for=300)

@@ -1,14 +1,17 @@
 """Runs `coref`, and services made with it."""
 
+import http.client
 import json
 import os
 import secrets
 import socket
 import subprocess
-from collections.abc import Iterator
-from contextlib import contextmanager
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 ROOT = Path(__file__).parent.parent
 LAUNCHER = ROOT / "coref"
@@ -33,20 +36,32 @@ class Service:
     def run(self, *arguments: object, expect: int = 0) -> subprocess.CompletedProcess[str]:
         return coref(*arguments, expect=expect, COREF_URL=self.url, COREF_TOKEN=self.token)
 
+    def status_of(self, path: str) -> int:
+        with closing(http.client.HTTPConnection(urlsplit(self.url).netloc)) as connection:
+            connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+            return connection.getresponse().status
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 300
+    while not condition():
+        assert time.monotonic() < deadline, "it did not come about in five minutes"
+        time.sleep(0.1)
+
 
 @contextmanager
-def started(folder: Path, nodes: int = 0, *options: str) -> Iterator[Service]:
+def started(folder: Path, nodes: int = 0, retention: int = 86400) -> Iterator[Service]:
     """`coref serve`, or a cluster of so many nodes."""
     if nodes:
         try:
-            coref("cluster", "up", "--nodes", nodes, "--dir", folder, *options)
+            coref("cluster", "up", "--nodes", nodes, "--dir", folder, "--set", f"retention-seconds={retention}")
             cluster = json.loads((folder / "cluster.json").read_text())
             yield Service(cluster["nodes"][0]["url"], cluster["token"])
         finally:
             coref("cluster", "down", "--dir", folder)
         return
     token = secrets.token_hex(16)
-    command = [str(LAUNCHER), "serve", "--dir", str(folder), "--port", "0", *options]
+    command = [str(LAUNCHER), "serve", "--dir", str(folder), "--port", "0", "--retention", str(retention)]
     with subprocess.Popen(
         command, env=ENVIRONMENT | {"COREF_TOKEN": token}, stdout=subprocess.PIPE, text=True
     ) as serve:

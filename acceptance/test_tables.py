@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import duckdb
+from coref import Client
 from running import Service, coref
 
 OFFICERS = """
@@ -49,9 +50,11 @@ def test_parquet_goes_in_with_its_types_as_text_and_comes_out_with_entities(serv
     assert sorted(file.name for file in tmp_path.iterdir()) == ["officers.parquet", "snapshot.parquet"]
 
 
-def test_a_missing_column_is_named_and_nothing_is_stored(service: Service, tmp_path: Path) -> None:
+def test_a_missing_column_is_named_and_nothing_is_stored(service: Service, client: Client, tmp_path: Path) -> None:
     (tmp_path / "good.csv").write_text("number,first,last\nunsent,Ann,Lee\n")
     (tmp_path / "bad.csv").write_text("number,first,surname\n9,Bo,Day\n")
     said = service.run("ingest", tmp_path / "good.csv", tmp_path / "bad.csv", *MAPPING, expect=2).stderr
     assert 'bad.csv: --map name names the column "last", which is missing' in said
     assert "The columns are: number, first, surname. Nothing was stored." in said
+    client.ingest([{"id": "sent later", "type": "person", "name": "Cy Young"}], wait=True)
+    assert service.status_of("/v1/mentions/unsent") == 404

@@ -1,0 +1,123 @@
+"""The Python client, against the service, and through a proxy that fails in every way that the API allows."""
+
+import http.client
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
+
+import pandas as pd
+import pytest
+from coref import BadInput, Client, Mention, NotFound, Refused, Unavailable, frames
+from running import Service, eventually, unreachable_url
+
+
+@contextmanager
+def unreliable(service: Service, faults: list[str]) -> Iterator[str]:
+    """A proxy whose next requests meet these faults, one each."""
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def forward(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            fault = faults.pop(0) if faults else "none"
+            if fault.isdigit():
+                self.answer(int(fault), {"Retry-After": "0"}, b"{}", whole=True)
+                return
+            upstream = http.client.HTTPConnection(urlsplit(service.url).netloc)
+            upstream.request(self.command, self.path, body, {"Authorization": self.headers["Authorization"]})
+            response = upstream.getresponse()
+            headers = {"Coref-Gateway": "since restarted"} if fault == "restart" else dict(response.headers)
+            if fault != "lost answer":
+                self.answer(response.status, headers, response.read(), whole=fault != "broken stream")
+            self.close_connection = True
+
+        def answer(self, status: int, headers: dict[str, str], body: bytes, whole: bool) -> None:
+            self.send_response_only(status)
+            for name in headers.keys() & {"Coref-Gateway", "Retry-After"}:
+                self.send_header(name, headers[name])
+            self.send_header("Transfer-Encoding", "chunked")
+            self.end_headers()
+            part = body if whole else body[: body.index(b"\n") + 1]
+            self.wfile.write(b"%x\r\n%s\r\n%s" % (len(part), part, b"0\r\n\r\n" if whole else b""))
+
+        do_GET = do_POST = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as proxy:
+        threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"http://127.0.0.1:{proxy.server_port}"
+        finally:
+            proxy.shutdown()
+
+
+def test_a_data_frame_goes_in_and_comes_back_with_its_entities(client: Client) -> None:
+    frame = pd.DataFrame(
+        {
+            "ref": ["py/1#a", "..", "py 3"],
+            "first": ["Isolde", "Isolde", None],
+            "last": ["Vantongeren", "Vantongeren", "Marchetti-Oyelaran"],
+            "birth_date": pd.to_datetime(["1948-06-02", "1948-06-02", None]),
+            "postcode": [9000, 9000, None],
+            "associates": [["Ann Lee", "Bo Day"], [], None],
+        }
+    )
+    mentions = frames.mentions(frame, type="person", columns={"id": "ref", "name": ["first", "last"]})
+    assert client.ingest(mentions, wait=True) == 3
+
+    attrs = {"birth_date": "1948-06-02", "postcode": "9000"}
+    assert client.mention("..").mention == Mention("..", "person", "Isolde Vantongeren", attrs)
+    [isolde] = client.search("vantongeren isolde", attrs={"associates": "Bo Day"})
+    assert client.entity(isolde.id).size == 2
+    assert set(frames.table(client.mentions_of(isolde.id)).postcode) == {"9000"}
+    resolved = frame.merge(frames.assignments(client), left_on="ref", right_on="id")
+    assert list(resolved.entity == isolde.id) == [True, True, False]
+
+
+def test_a_missing_column_is_named_before_anything_is_sent() -> None:
+    with pytest.raises(KeyError, match="no column 'last'. The columns are: id, surname"):
+        frames.mentions(pd.DataFrame(columns=["id", "surname"]), type="person", columns={"name": "last"})
+
+
+def test_a_decision_splits_an_entity_and_shows_in_the_changes(client: Client) -> None:
+    attrs = {"birth_date": "1952-01-30", "identifier": "QQ8812004"}
+    client.ingest([Mention(id, "person", "Leopold Yarbrough", attrs) for id in ("py-a", "py-b")], wait=True)
+    why = client.explain("py-a")
+    assert why.gain == sum(why.terms.values()) > 0
+
+    decision = client.decide("different", "py-a", "py-b", author="ana")
+    eventually(lambda: [d.status for d in client.decisions(mention="py-a")] == ["held"])
+    assert "py-b" in [other.mention for other in client.explain("py-a").alternatives]
+    assert ("split", why.entity) in [(change.kind, change.entity) for change in client.changes(why.epoch)]
+
+    client.revoke(decision.id)
+    eventually(lambda: client.mention("py-a").entity == client.mention("py-b").entity)
+
+
+def test_every_fault_is_outlasted_and_nothing_is_lost_or_doubled(service: Service, client: Client) -> None:
+    before = client.snapshot().mentions
+    faults = ["429", "503", "lost answer", "408", "restart"]
+    with unreachable_url() as dead, unreliable(service, faults) as url:
+        patient = Client([dead, url], service.token, retry_for=600)
+        mentions = [{"id": f"retried-{i}", "type": "company", "name": f"Retried {i} Ltd"} for i in range(20)]
+        assert patient.ingest(mentions, wait=True) == 20
+        assert not faults
+        assert client.snapshot().mentions == before + 20
+
+        faults += ["none", "broken stream"]
+        epoch = client.snapshot().epoch
+        assert sorted(patient.assignments(epoch)) == sorted(client.assignments(epoch))
+        assert not faults
+
+
+def test_each_failure_has_its_own_error_and_says_what_to_do(service: Service, client: Client) -> None:
+    with pytest.raises(BadInput, match='index 1: "type" is "vessel".* Nothing was stored'):
+        client.ingest([Mention("refused", "person", "Ann Lee"), {"id": "x", "type": "vessel", "name": "Beagle"}])
+    with pytest.raises(NotFound, match="has nothing with this id"):
+        client.mention("refused")
+    with pytest.raises(Refused, match="ask its operator"):
+        Client(service.url, "guess").snapshot()
+    with unreachable_url() as dead, pytest.raises(Unavailable, match="cannot be reached"):
+        Client(dead, service.token, retry_for=0).snapshot()

@@ -1,0 +1,122 @@
+import json
+import os
+import ssl
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, Literal
+from urllib.parse import quote
+
+from .feed import Feed
+from .records import Change, Decision, Entity, Explanation, Json, Mention, Resolved, Snapshot, Type, parse
+from .transport import Transport
+
+_PAGE = 1000
+
+# A stream that breaks is fetched again from its start, so none should be long.
+_MENTIONS_A_STREAM = 250_000
+_MOST_STREAMS = 65536
+
+
+class Client:
+    """A running service. Threads may share one.
+
+    `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.
+    While no node can answer, a call tries again for `retry_for` seconds, and then raises `Unavailable`.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        token: str | None = None,
+        *,
+        retry_for: float = 30,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        url = url or os.environ.get("COREF_URL", "http://127.0.0.1:7700")
+        token = token or os.environ.get("COREF_TOKEN")
+        if not token:
+            raise ValueError("There is no token; pass one, or set COREF_TOKEN.")
+        self._transport = Transport(url.split(",") if isinstance(url, str) else url, token.strip(), retry_for, tls)
+
+    def ingest(
+        self, mentions: Iterable[Mention | Mapping[str, Any]], *, wait: bool = False, timeout: float | None = None
+    ) -> int:
+        """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all."""
+        feed = Feed(self._transport)
+        acknowledged = feed.send(mentions)
+        if wait:
+            feed.wait(timeout)
+        return acknowledged
+
+    def snapshot(self, epoch: int | None = None) -> Snapshot:
+        return parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if epoch is None else epoch}"))
+
+    def search(
+        self, name: str, *, type: Type | None = None, attrs: Mapping[str, str] = {}, limit: int = 10
+    ) -> list[Entity]:
+        """The distinct people or companies of this name, the best first."""
+        conditions = {f"attr.{key}": value for key, value in attrs.items()}
+        answer = self._get("/v1/search", name=name, type=type, limit=limit, **conditions)
+        return [parse(Entity, {"epoch": answer["epoch"], **hit}) for hit in answer["entities"]]
+
+    def mention(self, id: str) -> Resolved:
+        return parse(Resolved, self._get(f"/v1/mentions/{_segment(id)}"))
+
+    def entity(self, id: str) -> Entity:
+        """A retired id gives its successor."""
+        return parse(Entity, self._get(f"/v1/entities/{_segment(id)}", limit=1))
+
+    def mentions_of(self, entity: str) -> Iterator[Mention]:
+        """All from one snapshot. Raises `Expired` if that is dropped before the last is read."""
+        return (parse(Mention, item) for item in self._items(f"/v1/entities/{_segment(entity)}", "mentions"))
+
+    def assignments(self, epoch: int | None = None) -> Iterator[tuple[str, str]]:
+        """Each mention's id with its entity's, from one snapshot: by default the newest."""
+        snapshot = self.snapshot(epoch)
+        parts = min(1 + snapshot.mentions // _MENTIONS_A_STREAM, _MOST_STREAMS)
+        path = f"/v1/snapshots/{snapshot.epoch}/assignments"
+        for part in range(parts):
+            for line in self._transport.send("GET", path, {"part": part, "parts": parts}).body.splitlines():
+                mention, entity = line.decode().split("\t")
+                yield mention, entity
+
+    def explain(self, mention: str) -> Explanation:
+        return parse(Explanation, self._get(f"/v1/mentions/{_segment(mention)}/explanation"))
+
+    def decide(
+        self, kind: Literal["same", "different"], a: str, b: str, *, author: str | None = None, note: str | None = None
+    ) -> Decision:
+        """Rules on two mentions. It is durable at once, and shows within two epochs."""
+        ruling = {"kind": kind, "mentions": [a, b], "author": author, "note": note}
+        body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()
+        return parse(Decision, self._transport.send("POST", "/v1/decisions", body=body).json())
+
+    def revoke(self, decision: str, *, author: str | None = None) -> None:
+        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", {"author": author})
+
+    def decisions(
+        self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
+    ) -> Iterator[Decision]:
+        """The newest first."""
+        items = self._items("/v1/decisions", "decisions", mention=mention, status=status)
+        return (parse(Decision, item) for item in items)
+
+    def changes(self, after: int, up_to: int | None = None) -> Iterator[Change]:
+        """The entities that were created, merged and split between two epochs."""
+        items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to})
+        return (parse(Change, item) for item in items)
+
+    def _get(self, path: str, /, **query: object) -> Json:
+        return self._transport.send("GET", path, query).json()
+
+    def _items(self, path: str, field: str, /, **query: object) -> Iterator[Json]:
+        cursor = None
+        while True:
+            page = self._get(path, limit=_PAGE, cursor=cursor, **query)
+            yield from page[field]
+            if not (cursor := page["next"]):
+                return
+
+
+def _segment(id: str) -> str:
+    """Dots too, or a proxy would take the id ".." for a step up."""
+    return quote(id, safe="").replace(".", "%2E")

@@ -1,0 +1,32 @@
+"""What can go wrong. Each message says what to do."""
+
+from typing import Any
+
+
+class CorefError(Exception):
+    """Any of the others."""
+
+
+class Unavailable(CorefError):
+    """No node could answer in time. A write may or may not have been stored; repeating it does no harm."""
+
+
+class Refused(CorefError):
+    """The service said no, and would again. `problem` is its RFC 9457 document."""
+
+    def __init__(self, detail: str, status: int, problem: dict[str, Any]) -> None:
+        super().__init__(detail)
+        self.status = status
+        self.problem = problem
+
+
+class BadInput(Refused):
+    """A mention or a parameter is wrong."""
+
+
+class NotFound(Refused):
+    """The snapshot has nothing with this id."""
+
+
+class Expired(Refused):
+    """The epoch, or the cursor's, is no longer retained. Start again at the newest."""

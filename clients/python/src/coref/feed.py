@@ -1,0 +1,96 @@
+"""Sends mentions, and can then wait until a settled snapshot holds them."""
+
+import json
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+from .errors import BadInput, Unavailable
+from .records import Mention, Snapshot, parse
+from .transport import Transport
+
+_REQUEST_BYTES = 1 << 20
+_POLL_SECONDS = 0.2
+
+
+class Feed:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._gateways: set[tuple[str, str]] = set()
+        self._repeat: bytes | None = None
+
+    def send(self, mentions: Iterable[Mention | Mapping[str, Any]]) -> int:
+        acknowledged = 0
+        for lines in _portions(mentions):
+            try:
+                answer = self._transport.send("POST", "/v1/mentions", body=b"\n".join(lines))
+            except BadInput as refusal:
+                raise _placed(refusal, acknowledged) from None
+            acknowledged += answer.json()["acknowledged"]
+            self._gateways.add((answer.url, answer.headers["Coref-Gateway"]))
+            self._repeat = lines[0]
+        return acknowledged
+
+    def wait(self, timeout: float | None) -> Snapshot:
+        """As "Knowing when they are in" in docs/api.md has it."""
+        began = time.monotonic()
+        snapshot = self._latest()
+        certain, prompted = snapshot.epoch + 2, None
+        while True:
+            if snapshot.settled:
+                held = snapshot.epoch >= certain or self._is_held_by(snapshot.epoch)
+                if held:
+                    return snapshot
+                if held is None and prompted != snapshot.epoch:
+                    self._transport.send("POST", "/v1/mentions", body=self._repeat)
+                    prompted = snapshot.epoch
+            if timeout is not None and time.monotonic() - began > timeout:
+                raise TimeoutError(f"No settled snapshot held the mentions after {timeout} s. They are stored.")
+            time.sleep(_POLL_SECONDS)
+            snapshot = self._latest()
+
+    def _latest(self) -> Snapshot:
+        return parse(Snapshot, self._transport.send("GET", "/v1/snapshots/latest").json())
+
+    def _is_held_by(self, epoch: int) -> bool | None:
+        """None if a gateway that acknowledged some is gone, and cannot say."""
+        for url, gateway in self._gateways:
+            try:
+                backlog = self._transport.only_at(url).send("GET", "/v1/backlog").json()
+            except Unavailable:
+                return None
+            if backlog["gateway"] != gateway:
+                return None
+            if backlog["epoch"] != epoch or backlog["waiting"]:
+                return False
+        return True
+
+
+def _portions(mentions: Iterable[Mention | Mapping[str, Any]]) -> Iterator[list[bytes]]:
+    lines: list[bytes] = []
+    size = 0
+    for mention in mentions:
+        fields = vars(mention) if isinstance(mention, Mention) else mention
+        lines.append(json.dumps(fields, ensure_ascii=False, default=_as_dict).encode(errors="backslashreplace"))
+        size += len(lines[-1])
+        if size >= _REQUEST_BYTES:
+            yield lines
+            lines, size = [], 0
+    if lines:
+        yield lines
+
+
+def _as_dict(value: object) -> dict[str, Any]:
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"A mention holds {value!r}; expected a string.")
+
+
+def _placed(refusal: BadInput, before: int) -> BadInput:
+    """The service counts the lines of one request; the caller knows only its own list."""
+    if not refusal.problem.get("errors"):
+        return refusal
+    first = refusal.problem["errors"][0]
+    stored = f"The first {before} are stored; sending them again does no harm." if before else "Nothing was stored."
+    detail = f"The mention at index {before + first['line'] - 1}: {first['detail']}. {stored}"
+    return BadInput(detail, refusal.status, refusal.problem)

@@ -1,0 +1,119 @@
+"""What the API speaks of. docs/api.md explains each field."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from datetime import datetime
+from typing import Any, Literal, TypeVar
+
+Type = Literal["person", "company"]
+Json = dict[str, Any]
+R = TypeVar("R")
+
+
+@dataclass(frozen=True)
+class Mention:
+    id: str
+    type: Type
+    name: str
+    attrs: Mapping[str, str] = field(default_factory=dict)
+    doc: str | None = None
+    context: str | None = None
+    revision: int = 0
+
+
+@dataclass(frozen=True)
+class Resolved:
+    epoch: int
+    mention: Mention
+    entity: str
+
+
+@dataclass(frozen=True)
+class Entity:
+    """`score` is given by a search only: 100 for the very name."""
+
+    epoch: int
+    id: str
+    type: Type
+    name: str
+    size: int
+    attrs: Mapping[str, str]
+    score: int | None = None
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    epoch: int
+    mentions: int
+    entities: int
+    score: int
+    model: str | None
+    settled: bool
+    published_at: datetime
+
+
+@dataclass(frozen=True)
+class Alternative:
+    """An entity that a mention did not join. `mention` is one of its mentions, to decide on."""
+
+    entity: str
+    name: str
+    size: int
+    mention: str
+    gain: int
+    terms: Mapping[str, int]
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """The terms add up to the gain: what the score would lose if the mention stood alone."""
+
+    epoch: int
+    entity: str
+    gain: int
+    terms: Mapping[str, int]
+    alternatives: list[Alternative]
+
+
+@dataclass(frozen=True)
+class Decision:
+    id: str
+    kind: Literal["same", "different"]
+    mentions: list[str]
+    time: datetime
+    status: Literal["pending", "held", "contradicted", "revoked"]
+    author: str | None = None
+    note: str | None = None
+    contradicts: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Change:
+    """`into` says how many mentions went to each entity."""
+
+    epoch: int
+    kind: Literal["created", "merged", "split"]
+    entity: str
+    mentions: int
+    into: Mapping[str, int]
+
+
+def parse(record: type[R], answer: Json) -> R:
+    """Passes over the fields that a newer service may add."""
+    names = {known.name for known in fields(record)}  # type: ignore[arg-type]
+    return record(**{name: _value(name, value) for name, value in answer.items() if name in names})
+
+
+def _value(name: str, value: Any) -> Any:
+    match name, value:
+        case "time" | "published_at", str():
+            return datetime.fromisoformat(value)
+        case "mention", dict():
+            return parse(Mention, value)
+        case "alternatives", list():
+            return [parse(Alternative, other) for other in value]
+        case "terms", list():
+            return {term["name"]: term["score"] for term in value}
+        case "into", list():
+            return {part["entity"]: part["mentions"] for part in value}
+    return value

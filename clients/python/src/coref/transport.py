@@ -1,0 +1,107 @@
+"""Sends a request to one node after another until it is answered. Every request of the API is safe to repeat."""
+
+import http.client
+import json
+import random
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from urllib.parse import urlencode, urlsplit
+
+from .errors import BadInput, Expired, NotFound, Refused, Unavailable
+from .records import Json
+
+_SILENCE_SECONDS = 30
+_REFUSALS = {400: BadInput, 404: NotFound, 410: Expired}
+
+
+@dataclass(frozen=True)
+class Answer:
+    url: str
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def json(self) -> Json:
+        try:
+            document: Json = json.loads(self.body)
+        except ValueError:
+            detail = f"{self.url} answered {self.status}, and not as coref does; check the URL."
+            raise Refused(detail, self.status, {}) from None
+        return document
+
+
+class Transport:
+    def __init__(self, urls: Sequence[str], token: str, retry_for: float, tls: ssl.SSLContext | None) -> None:
+        for url in urls:
+            if urlsplit(url).scheme not in ("http", "https"):
+                raise ValueError(f"The URL is {url!r}; expected one such as http://127.0.0.1:7700")
+        self._urls = list(urls)
+        self._token = token
+        self._retry_for = retry_for
+        self._tls = tls
+        self._turn = random.randrange(len(urls))
+
+    def only_at(self, url: str) -> "Transport":
+        """Asks this node alone, and does not wait for it."""
+        return Transport([url], self._token, 0, self._tls)
+
+    def send(self, method: str, path: str, query: Mapping[str, object] = {}, body: bytes | None = None) -> Answer:
+        """Waits out a 429 for as long as it takes, and a 5xx or no answer for `retry_for` seconds."""
+        given = {name: value for name, value in query.items() if value is not None}
+        target = f"{path}?{urlencode(given)}" if given else path
+        failures, deadline = 0, 0.0
+        while True:
+            url = self._urls[self._turn % len(self._urls)]
+            try:
+                answer = self._attempt(url, method, target, body)
+            except ssl.SSLCertVerificationError as untrusted:
+                raise Unavailable(f"{url} has a certificate that is not trusted; pass `tls`.") from untrusted
+            except (OSError, http.client.HTTPException) as broken:
+                trouble = f"{url} cannot be reached ({broken!r}); check the URL, and that it runs."
+            else:
+                if answer.status == 429:
+                    failures = 0
+                    time.sleep(_retry_after(answer) * random.uniform(1, 1.25))
+                    continue
+                if answer.status < 500 and answer.status != 408:
+                    return _unless_refused(answer)
+                trouble = f"{url} answered {answer.status}: {answer.body[:300].decode(errors='replace')}"
+            deadline = deadline if failures else time.monotonic() + self._retry_for
+            failures += 1
+            self._turn += 1
+            if failures >= len(self._urls):
+                if time.monotonic() >= deadline:
+                    raise Unavailable(trouble)
+                time.sleep(0.025 * 2 ** min(failures, 5) * random.uniform(1, 1.25))
+
+    def _attempt(self, url: str, method: str, target: str, body: bytes | None) -> Answer:
+        """Reads the whole body, so that a stream that breaks is an error, and never a short answer."""
+        parts = urlsplit(url)
+        connection = (
+            http.client.HTTPSConnection(parts.netloc, timeout=_SILENCE_SECONDS, context=self._tls)
+            if parts.scheme == "https"
+            else http.client.HTTPConnection(parts.netloc, timeout=_SILENCE_SECONDS)
+        )
+        headers = {"Authorization": f"Bearer {self._token}"}
+        if body is not None:
+            headers["Content-Type"] = "application/x-ndjson" if target == "/v1/mentions" else "application/json"
+        try:
+            connection.request(method, parts.path.rstrip("/") + target, body, headers)
+            response = connection.getresponse()
+            return Answer(url, response.status, response.headers, response.read())
+        finally:
+            connection.close()
+
+
+def _retry_after(answer: Answer) -> int:
+    seconds = answer.headers.get("Retry-After", "")
+    return int(seconds) if seconds.isdigit() else 1
+
+
+def _unless_refused(answer: Answer) -> Answer:
+    if answer.status < 300:
+        return answer
+    problem = answer.json()
+    raise _REFUSALS.get(answer.status, Refused)(str(problem.get("detail", problem)), answer.status, problem)
