@@ -48,6 +48,7 @@ public final class Gateway implements AutoCloseable {
     Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
     Operations operations = new Operations(deployment, epochs, ingest, blocking);
+    Pages pages = new Pages();
     routes =
         List.of(
             Route.get("/v1/mentions/{id}", READ, queries::mention),
@@ -74,7 +75,9 @@ public final class Gateway implements AutoCloseable {
             Route.get("/healthz", null, operations::health),
             Route.get("/readyz", null, operations::readiness),
             Route.get("/metrics", null, metrics::scrape),
-            Route.get("/openapi.json", null, operations::openApi));
+            Route.get("/openapi.json", null, operations::openApi),
+            Route.get("/", null, pages::start),
+            Route.get("/pages/{file}", null, pages::file));
   }
 
   /** Serves until the loop is closed, and returns the URL. */

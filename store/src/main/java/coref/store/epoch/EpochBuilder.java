@@ -109,7 +109,12 @@ final class EpochBuilder {
     }
     totals.add(outcome.totals());
     written.sums().forEach(totals::add);
-    List<Map<String, Long>> rounds = outcome.rounds().stream().map(round -> EpochReport.round(round.sums(), pipeline.stagesOf(round), workers.reports())).toList();
+    List<Map<String, Long>> rounds =
+        outcome.rounds().stream()
+            .map(
+                round ->
+                    EpochReport.round(round.sums(), pipeline.stagesOf(round), workers.reports()))
+            .toList();
     EpochReport report = new EpochReport(0, 0, workers.reports(), Map.of(), rounds);
     return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
   }

@@ -1,0 +1,236 @@
+"""The pages in a real browser. Any error in a script, breach of the content policy or outside request fails a test."""
+
+import csv
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from coref import Client, Mention
+from playwright.sync_api import Browser, Page, Response, expect, sync_playwright
+from running import Service, eventually, started
+
+PATIENCE_MILLIS = int(os.environ.get("COREF_PATIENCE_SECONDS", 120)) * 1000
+expect.set_options(timeout=PATIENCE_MILLIS)
+
+LEEDS = {"birth_date": "1971-04-09", "city": "Leeds", "identifier": "ZX4471902"}
+YORK = {"birth_date": "1944-12-21", "city": "York", "identifier": "LM9930017"}
+MARKUP = "<img src=x onerror=alert(1)><script>alert(2)</script>"
+HOSTILE = Mention(
+    id='"><svg/onload=alert(3)>/../?#&%',
+    type="company",
+    name=f'=HYPERLINK("http://evil.example","Zyxwarp (*[") {MARKUP}',
+    doc="javascript:alert(4)",
+    attrs={"__proto__": "@SUM(1)", "constructor": " +1", "#<b>key</b>": "\u202eevil", "id": "-2", "x": "W" * 5000},
+    context=f'\t=cmd|" /C calc"!A0,\r\n"{MARKUP}',
+)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def namesakes(client: Client) -> None:
+    def filings(prefix: str, count: int, attrs: dict[str, str]) -> list[Mention]:
+        context = "Notice is given that PERPETUA  WAINSCOTT was appointed."
+        return [Mention(f"{prefix}{i}", "person", "Perpetua Wainscott", attrs, f"f{i}", context) for i in range(count)]
+
+    twin = Mention(**vars(HOSTILE) | {"id": "twin"})
+    client.ingest([*filings("leeds", 30, LEEDS), *filings("york", 2, YORK), HOSTILE, twin], wait=True)
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    troubles: list[str] = []
+    with browser.new_context() as context:
+        context.set_default_timeout(PATIENCE_MILLIS)
+        page = context.new_page()
+        page.on("pageerror", lambda error: troubles.append(str(error)))
+        page.on("console", lambda m: troubles.append(m.text) if "Content Security Policy" in m.text else None)
+        page.on("dialog", lambda d: d.accept() if d.type == "confirm" else (troubles.append(d.message), d.dismiss()))
+        page.on("request", lambda r: None if "//127.0.0.1:" in r.url else troubles.append(r.url))
+        yield page
+    assert not troubles
+
+
+def sign_in(page: Page, service: Service, view: str = "", token: str | None = None) -> None:
+    page.goto(f"{service.url}/#/{view}")
+    expect(page.get_by_label("Your name")).to_be_focused()
+    fill_in(page, "Ana", token or service.token)
+
+
+def fill_in(page: Page, first: str, second: str) -> None:
+    page.keyboard.type(first)
+    page.keyboard.press("Tab")
+    page.keyboard.type(f"{second}\n")
+
+
+def tab_to(page: Page, name: str) -> None:
+    for _ in range(150):
+        page.keyboard.press("Tab")
+        if page.evaluate("document.activeElement.ariaLabel ?? document.activeElement.textContent") == name:
+            return
+    pytest.fail(f"the keyboard does not reach {name}")
+
+
+def downloaded(page: Page) -> list[dict[str, str]]:
+    with page.expect_download() as download:
+        tab_to(page, "Download CSV")
+        page.keyboard.press("Enter")
+    with open(download.value.path(), encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def test_an_analyst_finds_narrows_pages_and_downloads_by_keyboard_alone(page: Page, service: Service) -> None:
+    sign_in(page, service)
+    expect(page.get_by_role("searchbox")).to_be_focused()
+    page.keyboard.type("wainscott, perpetau\n")
+    expect(page.get_by_role("heading", name="2 distinct people")).to_be_visible()
+    expect(page.locator("tbody tr")).to_have_text([re.compile("1971-04-09.*30$"), re.compile("1944-12-21.*2$")])
+    expect(page.locator("#freshness")).to_have_text(re.compile(r"Epoch \d+published "))
+
+    tab_to(page, "Attribute")
+    fill_in(page, "city", "leeds")
+    expect(page.get_by_role("heading", name="1 person")).to_be_visible()
+    page.keyboard.type("j\n")
+    expect(page.locator("mark")).to_have_text(["PERPETUA WAINSCOTT"] * 25)
+    tab_to(page, "Next")
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("26–30 of 30")).to_be_visible()
+
+    assert sorted(row["id"] for row in downloaded(page)) == sorted(f"leeds{i}" for i in range(30))
+    page.keyboard.press("/")
+    expect(page.get_by_role("searchbox")).to_be_focused()
+
+
+def test_a_shared_link_opens_after_signing_in_and_a_wrong_token_is_explained(page: Page, service: Service) -> None:
+    sign_in(page, service, "search?name=Perpetua+Wainscott&attr.city=York", token="guess")
+    expect(page.get_by_role("alert")).to_contain_text("ask its operator")
+    page.get_by_label("Token").fill(service.run("token", "read").stdout.strip())
+    page.keyboard.press("Enter")
+    expect(page.locator("tbody tr")).to_have_text([re.compile("1944-12-21")])
+
+    page.goto(f"{service.url}/#/compare?a=york0&b=leeds0")
+    expect(page.get_by_text("Your token may only read")).to_be_visible()
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_role("heading", name="Sign in")).to_be_visible()
+    assert page.evaluate("localStorage.length + sessionStorage.length") == 0
+
+
+def test_hostile_text_stays_text_in_every_view_and_in_the_csv(page: Page, service: Service, client: Client) -> None:
+    def is_inert(heading: str) -> None:
+        expect(page.get_by_role("heading", name=heading).first).to_be_visible()
+        expect(page.locator("main")).to_contain_text(MARKUP)
+        expect(page.locator("main :is(img, script, svg, b)")).to_have_count(0)
+        assert page.evaluate("[...document.querySelectorAll('main a')].every(a => a.hash.startsWith('#/'))")
+        assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+
+    client.decide("same", HOSTILE.id, "twin", author=MARKUP, note=MARKUP)
+    eventually(lambda: list(client.decisions(mention="twin")))
+    sign_in(page, service)
+    page.get_by_role("searchbox").fill(HOSTILE.name)
+    page.keyboard.press("Enter")
+    is_inert("1 company")
+    page.keyboard.type("j\n")
+    is_inert("Filings")
+
+    [row] = [row for row in downloaded(page) if row["id"] == HOSTILE.id]
+    assert (row["name"], row["context"]) == (f"'{HOSTILE.name}", f"'{HOSTILE.context}")
+    assert (row["__proto__"], row["constructor"], row["attr.id"]) == ("'@SUM(1)", "' +1", "'-2")
+
+    page.locator("article", has_text=HOSTILE.id).get_by_role("link", name="Why here?").click()
+    is_inert("Why it is here")
+    page.get_by_role("link", name="Same", exact=True).click()
+    is_inert("Are these the same?")
+    page.get_by_role("link", name="Decisions").click()
+    expect(page.get_by_role("heading", name="Decisions", exact=True)).to_be_visible()
+    is_inert("Decisions")
+
+
+def test_the_chart_shows_the_terms_of_the_explanation(page: Page, service: Service) -> None:
+    answers: list[Response] = []
+    page.on("response", lambda response: answers.append(response) if "/explanation" in response.url else None)
+    sign_in(page, service, "mention?id=leeds3")
+    chart = page.locator(".waterfall").first
+    expect(chart).to_be_visible()
+    why = answers[-1].json()
+    scores = [term["score"] for term in why["terms"] if term["score"]] + [why["gain"]]
+    expect(chart.locator(".figure")).to_have_text([f"{score:+,}".replace("-", "−") for score in scores])
+    widths = chart.locator(".bar").evaluate_all("bars => bars.map(bar => parseFloat(bar.style.width))")
+    assert widths == pytest.approx([abs(score) * widths[-1] / why["gain"] for score in scores], abs=0.01)
+    expect(page.locator(".alternative", has_text="1944-12-21")).to_contain_text("fits far worse")
+
+
+def test_a_decision_is_made_listed_seen_in_the_changes_and_revoked(
+    page: Page, service: Service, client: Client
+) -> None:
+    before = client.snapshot().epoch
+    sign_in(page, service, f"entity?id={client.mention('york0').entity}")
+    page.get_by_role("button", name="Compare…").first.click()
+    page.get_by_role("button", name="Compare with this").click()
+    expect(page.get_by_text("They are now in one entity.")).to_be_visible()
+    page.get_by_label("Note").fill("mother and daughter")
+    page.keyboard.press("Enter")
+    page.get_by_role("button", name="Different").click()
+    expect(page.get_by_text("They are now in different entities.")).to_be_visible()
+    assert [(d.kind, d.author) for d in client.decisions(mention="york0")] == [("different", "Ana")]
+
+    page.goto(f"{service.url}/#/changes?from={before}&kind=split")
+    expect(page.get_by_role("row", name=re.compile("^split Perpetua Wainscott"))).to_be_visible()
+
+    page.get_by_role("link", name="Decisions").click()
+    row = page.locator("tr", has_text="mother and daughter")
+    row.get_by_role("button", name="Revoke").click()
+    expect(row).to_contain_text("revokedby Ana")
+    eventually(lambda: client.mention("york0").entity == client.mention("york1").entity)
+
+
+def test_contradictory_decisions_are_shown_together(page: Page, service: Service, client: Client) -> None:
+    client.ingest([Mention(id, "person", f"Crispin {id}") for id in ("Abernathy", "Zelenko")], wait=True)
+    client.decide("same", "Abernathy", "Zelenko", note="first opinion")
+    client.decide("different", "Abernathy", "Zelenko", note="second opinion")
+    eventually(lambda: len(list(client.decisions(mention="Zelenko", status="contradicted"))) == 2)
+    sign_in(page, service, "operations")
+    page.get_by_role("link", name="decisions are contradicted").click()
+    page.locator("tr", has_text="first opinion").get_by_role("link", name="against 1 other").click()
+    expect(page.locator("section", has_text="It cannot hold together")).to_contain_text("second opinion")
+
+
+def test_operators_see_each_round_and_the_nodes(
+    page: Page, service: Service, client: Client, request: pytest.FixtureRequest
+) -> None:
+    sign_in(page, service, "operations?epoch=1")
+    expect(page.locator(".tiles")).to_contain_text(f"{client.snapshot().mentions:,}")
+    figures = r"\+[\d,]+ [\d.]+%\s*of [\d,]+ [\d,]+ [\d.]+ [kM]B [\d.]+ m?s shard \d+"
+    first_round = page.get_by_role("row", name="Round 1")
+    expect(first_round).to_have_accessible_name(re.compile(figures))
+    expect(page.get_by_role("row", name=re.compile(r"^node\d.* up "))).to_have_count(
+        request.config.getoption("--nodes")
+    )
+
+
+def test_an_unknown_id_an_expired_cursor_and_a_service_that_is_gone_are_explained(page: Page, tmp_path: Path) -> None:
+    with started(tmp_path, retention=0) as service:
+        client = Client(service.url, service.token)
+        client.ingest([Mention(f"m{i}", "person", "Ann Lee", LEEDS) for i in range(30)], wait=True)
+        sign_in(page, service, "entity?id=e0000000000")
+        expect(page.get_by_role("alert")).to_contain_text("has nothing with this id")
+
+        page.goto(f"{service.url}/#/entity?id={client.mention('m0').entity}")
+        expect(page.get_by_text("1–25 of 30")).to_be_visible()
+        epoch = client.snapshot().epoch
+        client.ingest([Mention("later", "person", "Bo Day")], wait=True)
+        eventually(lambda: service.status_of(f"/v1/snapshots/{epoch}") == 410)
+        page.get_by_role("link", name="Next").click()
+        page.get_by_role("link", name="Start again from the newest").click()
+        expect(page.get_by_text("1–25 of 30")).to_be_visible()
+
+    page.get_by_role("button", name="Download CSV").click()
+    expect(page.get_by_role("alert")).to_have_text("Nothing was saved. The service did not answer.")
+    page.get_by_role("link", name="Next").click()
+    expect(page.get_by_role("alert")).to_contain_text("Nothing is lost, and this page tries again by itself.")

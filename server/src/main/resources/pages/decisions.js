@@ -1,0 +1,113 @@
+// The analysts' decisions: listing them, revoking one, and waiting for either to show.
+
+import { call, find, firstFilled, mayDecide, path, pause, user } from "./api.js";
+import { address, fill, h, refresh, text } from "./dom.js";
+import { ago, count, label } from "./format.js";
+import { badge, card, code, empty, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
+
+const PAGE = 20;
+const POLL_MILLIS = 500;
+const TONES = { held: "good", contradicted: "danger", revoked: "plain" };
+
+export async function decisions(parameters) {
+  if (parameters.id) return oneDecision(parameters.id);
+  const { status, cursor } = parameters;
+  const page = await firstFilled("decisions", { status, cursor, limit: PAGE }, "decisions");
+  const choices = [["", "All"], ...Object.keys(TONES).map((name) => [name, label(name)])];
+  const content = [
+    heading("Decisions", "Where analysts have overruled the model, the newest first."),
+    h("div", { class: "toolbar" }, tabs("decisions", parameters, "status", choices)),
+    page.decisions.length
+      ? card(
+          null,
+          await decisionTable(page.decisions),
+          pager("decisions", parameters, page.decisions.length, page.next),
+        )
+      : empty(`No ${status ?? ""} decisions`, "To make one, press “Compare…” on a mention, and choose a second."),
+  ];
+  return { title: "Decisions", epoch: page.epoch, content };
+}
+
+/** With those that it contradicts. */
+async function oneDecision(id) {
+  const decision = await call("GET", path`decisions/${id}`, {});
+  const rivals = await Promise.all(decision.contradicts.map((other) => find(path`decisions/${other}`)));
+  const content = [
+    heading("Decision", code(id)),
+    card(null, await decisionTable([decision])),
+    rivals.length > 0 &&
+      card("It cannot hold together with these. Revoke one to settle it", await decisionTable(rivals)),
+  ];
+  return { title: "Decision", epoch: decision.epoch, content };
+}
+
+export async function decisionsOn(mention) {
+  return (await firstFilled("decisions", { mention, limit: 100 }, "decisions")).decisions;
+}
+
+export async function decisionTable(list) {
+  const ids = [...new Set(list.flatMap(({ mentions }) => mentions))];
+  const found = await Promise.all(ids.map((id) => find(path`mentions/${id}`)));
+  const names = new Map(ids.map((id, i) => [id, found[i]?.mention.name ?? id]));
+  const outcome = h("div");
+  const row = (decision) => [
+    h(
+      "strong",
+      {},
+      h("a", { href: address("compare", { a: decision.mentions[0], b: decision.mentions[1] }) }, label(decision.kind)),
+    ),
+    decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
+    text(decision.note),
+    signature(decision),
+    standing(decision),
+    decision.status !== "revoked" && mayDecide() && revokeButton(decision, outcome),
+  ];
+  return [table(["Decision", "Mentions", "Note", "By", "Status", "#"], list.map(row)), outcome];
+}
+
+function signature({ author, time }) {
+  return [text(author ?? "Unnamed"), h("small", { title: time }, ago(time))];
+}
+
+function standing({ id, status, in_force: inForce, contradicts, revoked }) {
+  const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : "a person and a company";
+  return [
+    badge(TONES[status], status),
+    revoked &&
+      h("small", { title: revoked.time }, "by ", text(revoked.author ?? "someone unnamed"), ` ${ago(revoked.time)}`),
+    status === "contradicted" &&
+      h("small", {}, inForce ? "in force, " : "not in force, ", h("a", { href: address("decisions", { id }) }, rivals)),
+  ];
+}
+
+function revokeButton({ id }, outcome) {
+  function onclick() {
+    if (!confirm("Revoke this decision? The model will then decide anew.")) return;
+    const revoke = () => call("DELETE", path`decisions/${id}`, { query: { author: user().name } });
+    takeEffect(
+      () => revoke().then(() => ({ id })),
+      ({ status }) => status === "revoked",
+      outcome,
+    );
+  }
+  return h("button", { class: "small", onclick }, "Revoke");
+}
+
+/** Sends a change to a decision, and shows the view again once a snapshot has it, if the user is still there. */
+export async function takeEffect(send, isShown, outcome) {
+  let id;
+  try {
+    ({ id } = await send());
+  } catch (problem) {
+    const unknown = problem.status === 0 || problem.status >= 500;
+    const advice = unknown ? " It may or may not be saved; sending it again does no harm." : " Nothing was saved.";
+    fill(outcome, notice("danger", problem.message, advice));
+    return;
+  }
+  fill(outcome, notice("good", "Saved. It takes effect with the next snapshot; you need not wait here."));
+  for (let wait = POLL_MILLIS; outcome.isConnected; wait = Math.min(1.2 * wait, 10 * POLL_MILLIS)) {
+    const decision = await find(path`decisions/${id}`).catch(() => null);
+    if (decision && isShown(decision) && outcome.isConnected) return refresh();
+    await pause(wait);
+  }
+}

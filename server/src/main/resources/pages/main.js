@@ -1,0 +1,116 @@
+// Shows the view that the address names. A view is an async function from the address's parameters to
+// {title, epoch, content}. It may add `reloadMillis`, to be kept up to date.
+
+import { Problem, signOut, user } from "./api.js";
+import { changes } from "./changes.js";
+import { compare } from "./compare.js";
+import { decisions } from "./decisions.js";
+import { address, fill, go, h, refresh } from "./dom.js";
+import { entity } from "./entity.js";
+import { showEpoch } from "./freshness.js";
+import { mention } from "./mention.js";
+import { operations } from "./operations.js";
+import { search } from "./search.js";
+import { showSelection } from "./selection.js";
+import { signInView } from "./sign-in.js";
+
+const VIEWS = new Map(Object.entries({ search, entity, mention, compare, decisions, changes, operations }));
+const RETRY_MILLIS = 5000;
+const TROUBLES = {
+  400: "This address asks for something that cannot be",
+  404: "Not found",
+  410: "This list has expired",
+};
+
+const main = document.getElementById("view");
+let asked = 0;
+let reload;
+
+/** A reload is not the user's doing, so it leaves the focus and the scroll where they are. */
+async function show(isReload) {
+  const mine = ++asked;
+  clearTimeout(reload);
+  const [, name, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/s);
+  main.ariaBusy = !isReload;
+  const view = await load(name || "search", Object.fromEntries(new URLSearchParams(query)));
+  if (mine !== asked) return;
+
+  const focused = document.activeElement.id;
+  document.body.classList.toggle("anonymous", !user());
+  document.title = `${view.title} · coref`;
+  document.getElementById("user").textContent = user()?.name ?? "";
+  for (const link of document.querySelectorAll(".top nav a")) {
+    link.ariaCurrent = link.hash === address(name || "search") ? "page" : null;
+  }
+  fill(main, view.content).ariaBusy = false;
+  showEpoch(view.epoch);
+  showSelection();
+  if (isReload) {
+    if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
+  } else {
+    scrollTo(0, 0);
+    (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+  }
+  if (view.reloadMillis) reload = setTimeout(() => show(true), view.reloadMillis);
+}
+
+async function load(name, parameters) {
+  if (!user()) return signInView();
+  try {
+    if (!VIEWS.has(name)) throw new Problem(404, "There is no such page.");
+    return await VIEWS.get(name)(parameters);
+  } catch (problem) {
+    if (problem.status !== 401) return trouble(problem, name, parameters);
+    signOut();
+    return signInView("Your token is no longer valid. Ask the operator for the new one.");
+  }
+}
+
+function trouble(problem, name, parameters) {
+  if (!(problem instanceof Problem)) throw problem;
+  const passing = !TROUBLES[problem.status];
+  const title = TROUBLES[problem.status] ?? "The service cannot answer just now";
+  const content = h("section", { class: "card empty", role: "alert" }, h("h1", {}, title));
+  if (problem.status === 410) {
+    const newest = address(name, { ...parameters, cursor: null, seen: null, epoch: null });
+    content.append(
+      h("p", {}, "It was read from a snapshot that is no longer kept. Nothing is lost."),
+      h("a", { class: "button primary", href: newest }, "Start again from the newest"),
+    );
+  } else if (passing) {
+    content.append(
+      h("p", {}, problem.message, " Nothing is lost, and this page tries again by itself."),
+      h("button", { id: "again", class: "primary", onclick: refresh }, "Try now"),
+    );
+  } else {
+    content.append(h("p", {}, problem.message), h("a", { class: "button", href: address("search") }, "Search by name"));
+  }
+  return { title, epoch: problem.epoch, content, reloadMillis: passing && RETRY_MILLIS };
+}
+
+function onKey(event) {
+  if (event.target.matches("input:not([type=radio]), textarea") || event.ctrlKey || event.metaKey || event.altKey)
+    return;
+  if (event.key === "/" && user()) {
+    event.preventDefault();
+    const box = document.getElementById("name");
+    if (box) box.select();
+    else go("search");
+  } else if (event.key === "j" || event.key === "k") {
+    const rows = [...main.querySelectorAll("[data-row]")];
+    const at = rows.findIndex((row) => row.contains(event.target));
+    const next = rows[Math.max(0, at + (event.key === "j" ? 1 : -1))];
+    next?.querySelector("a").focus({ preventScroll: true });
+    next?.scrollIntoView({ block: "nearest" });
+  }
+}
+
+addEventListener("hashchange", () => show(false));
+addEventListener("refresh", () => show(false));
+addEventListener("keydown", onKey);
+document.getElementById("skip").addEventListener("click", () => main.focus());
+document.getElementById("sign-out").addEventListener("click", () => {
+  signOut();
+  refresh();
+});
+show(false);

@@ -1,0 +1,88 @@
+// Why a mention is in its entity, and the nearest entities that it did not join.
+
+import { get, path } from "./api.js";
+import { decisionTable, decisionsOn } from "./decisions.js";
+import { address, h, text } from "./dom.js";
+import { filing } from "./filing.js";
+import { count, signed } from "./format.js";
+import { attributeList, badge, card, entityLink, heading } from "./parts.js";
+import { compareButton } from "./selection.js";
+import { firmness, rivalry, waterfall } from "./waterfall.js";
+
+const ATTEMPTS = 3;
+
+export async function mention({ id = "" }) {
+  const [resolved, why, entity] = await read(id);
+  const decisions = await decisionsOn(id);
+  const content = [
+    heading(text(resolved.mention.name), [
+      entity.size > 1 ? `One of ${count(entity.size, "mention")} of ` : "The only mention of ",
+      entityLink(entity.id, entity.name),
+    ]),
+    card(null, filing(resolved.mention, compareButton(resolved.mention))),
+    h("div", { class: "columns even" }, reasons(why, entity), alternatives(id, why)),
+    decisions.length > 0 && card("Decisions on this mention", await decisionTable(decisions)),
+  ];
+  return { title: resolved.mention.name, epoch: why.epoch, content };
+}
+
+/** An epoch may be published between the requests. The entity's name and size matter less. */
+async function read(id) {
+  for (let attempt = 1; ; attempt++) {
+    const [resolved, why] = await Promise.all([get(path`mentions/${id}`), get(path`mentions/${id}/explanation`)]);
+    const entity = await get(path`entities/${why.entity}`, { limit: 1 });
+    if ((resolved.epoch === why.epoch && entity.epoch === why.epoch) || attempt === ATTEMPTS)
+      return [resolved, why, entity];
+  }
+}
+
+function reasons({ gain, terms }, entity) {
+  if (entity.size === 1) {
+    return card(
+      "Why it stands alone",
+      h("p", { class: "muted" }, "No entity was found that fits it better than standing alone."),
+    );
+  }
+  return card(
+    ["Why it is here", badge(...firmness(gain))],
+    waterfall(terms, gain),
+    h(
+      "p",
+      { class: "muted small" },
+      "The total is what the score would lose if this mention stood alone. Each 710 doubles the odds that it belongs here.",
+    ),
+  );
+}
+
+function alternatives(id, { gain, alternatives: entities }) {
+  function row(other) {
+    return h(
+      "li",
+      { class: "alternative", "data-row": true },
+      h(
+        "header",
+        {},
+        h(
+          "span",
+          {},
+          h("strong", {}, entityLink(other.entity, other.name)),
+          h("span", { class: "muted" }, ` · ${count(other.size, "mention")}`),
+        ),
+        h("a", { class: "button small", href: address("compare", { a: id, b: other.mention }) }, "Compare"),
+      ),
+      attributeList(other),
+      h(
+        "details",
+        {},
+        h("summary", {}, `Score there: ${signed(other.gain)}`, badge(...rivalry(other.gain - gain))),
+        waterfall(other.terms, other.gain),
+      ),
+    );
+  }
+  return card(
+    "The nearest that it did not join",
+    entities.length
+      ? h("ol", { class: "rows" }, entities.map(row))
+      : h("p", { class: "muted" }, "No other entity shares a name, an address or another key with it."),
+  );
+}

@@ -1,0 +1,192 @@
+// For operators: whether all is well, the nodes, and where an epoch's time and bytes went.
+
+import { get, path } from "./api.js";
+import { address, h } from "./dom.js";
+import { bytes, count, duration, number, percent, signed } from "./format.js";
+import { badge, card, code, heading, notice, table } from "./parts.js";
+
+const RELOAD_MILLIS = 3000;
+
+export async function operations({ epoch }) {
+  const status = await get("status");
+  const newest = status.snapshot.epoch;
+  const shown = await get(path`snapshots/${epoch ?? newest}`);
+  const step = (caption, to) =>
+    h("a", { id: caption, class: "button small", href: address("operations", { epoch: to }) }, caption);
+  const content = [
+    heading("Operations", "Kept up to date every few seconds."),
+    findings(status).map(([tone, words]) => notice(tone, words)),
+    tiles(status),
+    status.nodes && card(count(status.nodes.length, "node"), nodeTable(status)),
+    card(
+      [
+        `The rounds of epoch ${number(shown.epoch)}`,
+        h(
+          "span",
+          { class: "actions" },
+          shown.epoch > 1 && step("Earlier", shown.epoch - 1),
+          epoch && step("Newest", null),
+        ),
+      ],
+      roundTable(shown.report),
+    ),
+    card(
+      `Its stages: ${duration(shown.report.millis)} in all, and ${bytes(shown.report.bytes_written)} written`,
+      stageTable(shown.report),
+    ),
+  ];
+  return { title: "Operations", epoch: newest, content, reloadMillis: RELOAD_MILLIS };
+}
+
+/** What an operator should know first. docs/runbook.md says what to do about each. */
+function findings({ snapshot, nodes, storage, distributor }) {
+  const found = [];
+  const note = (applies, tone, words) => applies && found.push([tone, words]);
+  if (nodes) {
+    const down = nodes.filter(({ live }) => !live).map(({ id }) => id);
+    const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);
+    note(storage.bookies.length < 3, "danger", "Fewer than three bookies can write: ingest is refused.");
+    note(!distributor, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
+    note(distributor?.last_error, "danger", `The last attempt at an epoch failed: ${distributor?.last_error}`);
+    note(down.length, "warning", `Down: ${down.join(", ")}.`);
+    note(unwritable.length, "warning", `Bookie down or full: ${unwritable.join(", ")}.`);
+    note(
+      storage.short_of_copies,
+      "warning",
+      `${number(storage.short_of_copies)} ledgers and shards lack a copy. Take no node down until they are rebuilt.`,
+    );
+    note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
+    note(
+      storage.voters.length < Math.min(5, nodes.length),
+      "warning",
+      `Only ${count(storage.voters.length, "voter")}.`,
+    );
+    note(found.length === 0, "good", "The cluster has its full margin: every node is up, and no copy is missing.");
+  } else {
+    note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");
+  }
+  note(
+    snapshot.contradicted,
+    "warning",
+    h(
+      "a",
+      { href: address("decisions", { status: "contradicted" }) },
+      `${number(snapshot.contradicted)} decisions are contradicted.`,
+    ),
+  );
+  note(
+    snapshot.conflicts,
+    "plain",
+    `${count(snapshot.conflicts, "body", "bodies")} lost to another with the same id and revision: see /v1/conflicts.`,
+  );
+  return found;
+}
+
+function lacksBookie(node, storage) {
+  return node.live && !node.draining && !storage.bookies.includes(node.address);
+}
+
+function tiles({ snapshot, waiting, distributor }) {
+  const tile = (caption, value, detail) =>
+    h("div", { class: "card" }, h("dt", {}, caption), h("dd", {}, value, h("small", {}, detail)));
+  return h(
+    "dl",
+    { class: "tiles" },
+    tile("Mentions", number(snapshot.mentions), `in ${count(snapshot.shards, "shard")}`),
+    tile("Entities", number(snapshot.entities), snapshot.settled ? "settled" : "the search has work left"),
+    tile(
+      "Score",
+      number(snapshot.score),
+      `model ${snapshot.model ?? "not fitted yet"}${snapshot.refitting ? ", being refitted" : ""}`,
+    ),
+    tile("Backlog", number(waiting), "mentions sent to this node"),
+    distributor &&
+      tile(
+        "Distributor",
+        distributor.stage ?? "Idle",
+        distributor.stage ? `with ${count(distributor.backlog, "new mention")}` : `on ${distributor.leader}`,
+      ),
+  );
+}
+
+/** Those in trouble come first. */
+function nodeTable({ nodes, storage, distributor }) {
+  const state = (node) => {
+    if (!node.live) return ["danger", "down"];
+    if (node.draining) return ["warning", "draining"];
+    if (storage.refilling.includes(node.address)) return ["warning", "refilling"];
+    if (lacksBookie(node, storage)) return ["warning", "bookie down or full"];
+    return distributor?.slow.includes(node.id) ? ["warning", "slow"] : ["good", "up"];
+  };
+  const roles = (node) => [
+    distributor?.leader === node.id && badge("accent", "distributor"),
+    distributor?.executors.includes(node.id) && badge("plain", "worker"),
+    storage.bookies.includes(node.address) && badge("plain", "bookie"),
+    node.voter && badge("plain", storage.zookeeper_leader === node.address ? "leading voter" : "voter"),
+  ];
+  const isWell = (node) => Number(state(node)[0] === "good");
+  const sorted = [...nodes].sort((a, b) => isWell(a) - isWell(b) || a.id.localeCompare(b.id, "en", { numeric: true }));
+  return table(
+    ["Node", "Address", "State", "Roles", "#Shards"],
+    sorted.map((node) => [
+      h("strong", {}, node.id),
+      code(node.address),
+      badge(...state(node)),
+      roles(node),
+      number(node.shards),
+    ]),
+  );
+}
+
+function roundTable({ rounds, stages }) {
+  const most = Math.max(...rounds.map(({ gain = 0 }) => gain));
+  function row(counts, round) {
+    const { gain = 0, proposals = 0, accepted = 0, moved_mentions: moved = 0 } = counts;
+    const worst = stages[counts.slowest_stage];
+    return [
+      round === 0 ? "First sampling" : `Round ${round}`,
+      signed(gain),
+      meter(0, gain, most),
+      [percent(accepted, proposals), h("small", {}, `of ${number(proposals)}`)],
+      number(moved),
+      bytes(counts.bytes_sent),
+      duration(counts.millis),
+      [slowest(worst), h("small", {}, `in ${worst.name}`)],
+    ];
+  }
+  return table(
+    ["Round", "#Score gained", "", "#Accepted", "#Mentions moved", "#Bytes moved", "#Time", "Slowest worker"],
+    rounds.map(row),
+  );
+}
+
+function stageTable({ stages }) {
+  const whole = stages.reduce((total, { millis }) => total + millis, 0);
+  let elapsed = 0;
+  const row = (stage) => [
+    stage.name,
+    meter(elapsed, (elapsed += stage.millis), whole),
+    duration(stage.millis),
+    duration(stage.task_millis),
+    bytes(stage.bytes_sent),
+    slowest(stage),
+  ];
+  return h(
+    "div",
+    { class: "dense" },
+    table(["Stage", "", "#Time", "#All tasks", "#Bytes sent", "Slowest worker"], stages.map(row)),
+  );
+}
+
+function slowest({ slowest_shard: shard, slowest_node: node, slowest_millis: millis }) {
+  return `shard ${shard}${node ? ` on ${node}` : ""}, ${duration(millis)}`;
+}
+
+function meter(from, to, whole) {
+  const share = (value) => `${(100 * Math.max(0, value)) / Math.max(1, whole)}%`;
+  return h(
+    "div",
+    { class: "meter", "aria-hidden": "true" },
+    h("span", { style: { left: share(from), width: share(to - from) } }),
+  );
+}

@@ -1,0 +1,118 @@
+// What several views are made of.
+
+import { address, h, text } from "./dom.js";
+import { label, number } from "./format.js";
+
+/** The attributes that the model knows, those that tell most first. Others follow them. */
+export const KNOWN_KEYS = [
+  ...["birth_date", "birth_place", "identifier", "address", "city", "region", "postcode", "country"],
+  ...["org", "occupation", "gender", "email", "phone", "associates"],
+];
+
+/** The distinct keys, in that order. */
+export function inOrder(keys) {
+  const rank = (key) => (KNOWN_KEYS.includes(key) ? KNOWN_KEYS.indexOf(key) : KNOWN_KEYS.length);
+  return [...new Set(keys)].sort((a, b) => rank(a) - rank(b));
+}
+
+/** Of a mention or an entity. A Map, since a key may be "constructor". */
+export function attributes({ attrs = {} }) {
+  return new Map(inOrder(Object.keys(attrs)).map((key) => [key, attrs[key]]));
+}
+
+export function attributeList(holder) {
+  const pair = ([key, value]) => h("div", {}, h("dt", {}, text(label(key))), h("dd", {}, text(value)));
+  return h("dl", { class: "attributes" }, [...attributes(holder)].map(pair));
+}
+
+export function heading(title, subtitle, ...actions) {
+  return h(
+    "div",
+    { class: "heading" },
+    h("div", {}, h("h1", {}, title), h("p", { class: "muted" }, subtitle)),
+    h("div", { class: "actions" }, actions),
+  );
+}
+
+export function card(title, ...content) {
+  return h("section", { class: "card" }, title && h("h2", {}, title), content);
+}
+
+export function empty(title, ...advice) {
+  return h("section", { class: "card empty" }, h("h2", {}, title), h("p", {}, advice));
+}
+
+/** The tone is good, warning, danger or plain. */
+export function badge(tone, words) {
+  return h("span", { class: `badge ${tone}` }, words);
+}
+
+export function notice(tone, ...words) {
+  return h("p", { class: `notice ${tone}`, role: tone === "danger" ? "alert" : "status" }, words);
+}
+
+export function field(caption, properties) {
+  return h("label", { class: "field" }, h("span", {}, caption), h("input", properties));
+}
+
+/** A column whose name starts with # holds numbers. Each row is a list of cells. */
+export function table(columns, rows) {
+  const align = (i) => ({ class: columns[i].startsWith("#") && "figure" });
+  const head = columns.map((name, i) => h("th", { scope: "col", ...align(i) }, text(name.replace(/^#/, ""))));
+  const body = rows.map((cells) =>
+    h(
+      "tr",
+      {},
+      cells.map((cell, i) => h("td", align(i), cell)),
+    ),
+  );
+  for (const row of body) row.toggleAttribute("data-row", row.querySelector("a") !== null);
+  return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, body)));
+}
+
+/** Links to the same view with another value of one parameter. Each choice is [value, caption]. */
+export function tabs(view, parameters, name, choices) {
+  const tab = ([value, caption]) =>
+    h(
+      "a",
+      {
+        href: address(view, { ...parameters, [name]: value, cursor: null, seen: null }),
+        "aria-current": (parameters[name] ?? "") === value && "true",
+      },
+      caption,
+    );
+  return h("nav", { class: "tabs", "aria-label": label(name) }, choices.map(tab));
+}
+
+/** Cursors lead only forward, so the way back is remembered: by each page's address, the one before. */
+const earlier = new Map();
+
+/** Moves through a list. The address holds the cursor, and how many items were `seen` before it. */
+export function pager(view, parameters, items, next, total) {
+  if (!parameters.cursor && !next) return null;
+  const seen = Number(parameters.seen) || 0;
+  const here = address(view, parameters);
+  const after = next && address(view, { ...parameters, cursor: next, seen: seen + items });
+  if (after) earlier.set(after, here);
+  const before = earlier.get(here) ?? address(view, { ...parameters, cursor: null, seen: null });
+  const range = items > 0 && `${number(seen + 1)}–${number(seen + items)}${total ? ` of ${number(total)}` : ""}`;
+  return h(
+    "nav",
+    { class: "pager", "aria-label": "Pages" },
+    h("span", { class: "muted" }, range),
+    parameters.cursor && h("a", { class: "button", href: before }, earlier.has(here) ? "Previous" : "First"),
+    after && h("a", { class: "button", href: after }, "Next"),
+  );
+}
+
+export function entityLink(id, name) {
+  return h("a", { href: address("entity", { id }) }, text(name));
+}
+
+export function mentionLink(id, name) {
+  return h("a", { href: address("mention", { id }) }, text(name));
+}
+
+export function code(id) {
+  return h("code", {}, text(id));
+}

@@ -1,0 +1,162 @@
+// The distinct people or companies of a name, and what tells them apart.
+
+import { find, get, path } from "./api.js";
+import { address, form, go, h, text } from "./dom.js";
+import { count, label, number, tally } from "./format.js";
+import { KNOWN_KEYS, attributes, badge, card, empty, entityLink, inOrder, mentionLink, table, tabs } from "./parts.js";
+
+const PREFIX = "attr.";
+const FIRST_HITS = 25;
+const MOST_HITS = 100;
+const MOST_COLUMNS = 3;
+
+/** A lower score is for a name that differs by more than a title or an initial. */
+const SAME_NAME = 96;
+
+export async function search(parameters) {
+  if (!parameters.name?.trim()) return welcome();
+  const limit = Number(parameters.limit) || FIRST_HITS;
+  const { epoch, entities } = await get("search", { ...parameters, limit });
+  const types = [
+    ["", "All"],
+    ["person", "People"],
+    ["company", "Companies"],
+  ];
+  const content = [
+    searchBox(parameters, entities.length === 0),
+    h(
+      "div",
+      { class: "toolbar" },
+      tabs("search", parameters, "type", types),
+      conditions(parameters),
+      narrowing(parameters),
+    ),
+    entities.length ? results(entities, parameters, limit) : await nothingFound(parameters),
+  ];
+  return { title: parameters.name, epoch, content };
+}
+
+async function welcome() {
+  const snapshot = await get("snapshots/latest");
+  const holdings = snapshot.mentions
+    ? `${count(snapshot.mentions, "mention")} of ${number(snapshot.entities)} people and companies.`
+    : "There are no mentions yet. Send some with `coref ingest`.";
+  const content = h(
+    "section",
+    { class: "welcome" },
+    h("h1", {}, "Who are you looking for?"),
+    searchBox({}, true),
+    h("p", { class: "muted" }, holdings, " Case, accents, word order and a typo do not matter."),
+  );
+  return { title: "Search", epoch: snapshot.epoch, content };
+}
+
+function searchBox({ name, type }, autofocus) {
+  const placeholder = "The name of a person or a company";
+  return form(
+    { class: "search", role: "search" },
+    (fields) => go("search", { name: fields.name.trim(), type }),
+    h("input", {
+      id: "name",
+      name: "name",
+      type: "search",
+      value: name,
+      "aria-label": "Name",
+      placeholder,
+      autofocus,
+      required: true,
+    }),
+    h("button", { class: "primary" }, "Search"),
+  );
+}
+
+function conditionKeys(parameters) {
+  return Object.keys(parameters).filter((key) => key.startsWith(PREFIX));
+}
+
+function conditions(parameters) {
+  return conditionKeys(parameters).map((key) => {
+    const words = `${label(key.slice(PREFIX.length))}: ${parameters[key]}`;
+    const href = address("search", { ...parameters, [key]: null });
+    return h("a", { class: "chip", href, "aria-label": `Remove ${words}` }, text(words), h("span", {}, "×"));
+  });
+}
+
+function narrowing(parameters) {
+  return form(
+    { class: "narrow" },
+    ({ key, value }) => go("search", { ...parameters, [PREFIX + key.trim()]: value.trim() }),
+    h("input", { name: "key", list: "keys", placeholder: "Attribute", "aria-label": "Attribute", required: true }),
+    h(
+      "datalist",
+      { id: "keys" },
+      KNOWN_KEYS.map((value) => h("option", { value })),
+    ),
+    h("input", { name: "value", placeholder: "Value", "aria-label": "Value", required: true }),
+    h("button", {}, "Narrow"),
+  );
+}
+
+/** The attributes that most of them have get a column each, so that the eye can run down it. */
+function results(entities, parameters, limit) {
+  const keys = tally(entities.flatMap((entity) => [...attributes(entity).keys()])).map(([key]) => key);
+  const columns = inOrder(keys.slice(0, MOST_COLUMNS));
+  const others = keys.slice(MOST_COLUMNS);
+
+  function value(key, attrs) {
+    const href = address("search", { ...parameters, [PREFIX + key]: attrs.get(key) });
+    return attrs.has(key) && h("a", { class: "value", href, title: "Narrow to this value" }, text(attrs.get(key)));
+  }
+
+  function row(entity) {
+    const attrs = attributes(entity);
+    const also = (key) => h("div", {}, h("span", { class: "muted" }, text(label(key)), " "), value(key, attrs));
+    return [
+      [
+        h("strong", {}, entityLink(entity.id, entity.name)),
+        entity.type === "company" && badge("plain", "company"),
+        entity.score < SAME_NAME && h("small", {}, "a similar name"),
+      ],
+      ...columns.map((key) => value(key, attrs)),
+      ...(others.length ? [others.filter((key) => attrs.has(key)).map(also)] : []),
+      number(entity.size),
+    ];
+  }
+
+  const full = entities.length >= Math.min(limit, MOST_HITS);
+  const more =
+    limit < MOST_HITS
+      ? h("a", { class: "button", href: address("search", { ...parameters, limit: MOST_HITS }) }, "Show more")
+      : h("span", { class: "muted" }, "There may be more. Narrow by an attribute to find them.");
+  return card(
+    h("span", {}, full ? "The best " : "", count(entities.length, ...kindOf(entities))),
+    table(
+      ["Name", ...columns.map((key) => ` ${label(key)}`), ...(others.length ? ["Also"] : []), "#Mentions"],
+      entities.map(row),
+    ),
+    full && h("div", { class: "pager" }, more),
+  );
+}
+
+function kindOf(entities) {
+  if (entities.every(({ type }) => type === "person")) return ["person", "distinct people"];
+  if (entities.every(({ type }) => type === "company")) return ["company", "distinct companies"];
+  return ["", "distinct people and companies"];
+}
+
+/** What was typed may be an id. */
+async function nothingFound(parameters) {
+  const { name } = parameters;
+  const [mention, entity] = await Promise.all([
+    find(path`mentions/${name}`),
+    find(path`entities/${name}`, { limit: 1 }),
+  ]);
+  if (mention) return empty("That is the id of a mention", mentionLink(name, mention.mention.name));
+  if (entity) return empty("That is the id of an entity", entityLink(entity.id, entity.name));
+  return empty(
+    "Nobody of that name",
+    conditionKeys(parameters).length
+      ? "An attribute's whole value has to match. Remove a condition to see more."
+      : "Try the surname alone, or leave out a middle name.",
+  );
+}

@@ -1,0 +1,42 @@
+import { signIn } from "./api.js";
+import { fill, form, h, refresh } from "./dom.js";
+import { field, notice } from "./parts.js";
+
+/** Stands in for any view, so a shared link opens once its reader has signed in. */
+export function signInView(reason) {
+  const message = h("div", {}, reason && notice("warning", reason));
+
+  async function submitted({ name, token, lasting }) {
+    try {
+      await signIn(name.trim(), token.trim(), Boolean(lasting));
+      refresh();
+    } catch (problem) {
+      fill(message, notice("danger", problem.message));
+    }
+  }
+
+  const content = form(
+    { class: "card sign-in" },
+    submitted,
+    h("h1", {}, "Sign in"),
+    h("p", { class: "muted" }, "Find which filings name the same person or company."),
+    field("Your name", { name: "name", required: true, autofocus: true, autocomplete: "username" }),
+    field("Token", {
+      name: "token",
+      type: "password",
+      required: true,
+      pattern: "[ -~]+",
+      autocomplete: "current-password",
+    }),
+    h(
+      "label",
+      { class: "check" },
+      h("input", { type: "checkbox", name: "lasting" }),
+      "Stay signed in on this computer",
+    ),
+    message,
+    h("button", { class: "primary" }, "Sign in"),
+    h("p", { class: "muted small" }, "Your operator has the token. Your name goes on the decisions that you make."),
+  );
+  return { title: "Sign in", content };
+}
