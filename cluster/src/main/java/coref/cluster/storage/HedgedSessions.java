@@ -17,6 +17,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -110,10 +111,14 @@ final class HedgedSessions implements AutoCloseable {
   }
 
   static CompletableFuture<byte[]> read(ZooKeeper session, String znode) {
+    return read(session, znode, null);
+  }
+
+  static CompletableFuture<byte[]> read(ZooKeeper session, String znode, Watcher watcher) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     session.getData(
         znode,
-        false,
+        watcher,
         (code, path, context, bytes, stat) -> {
           if (Code.get(code) == Code.OK) {
             result.complete(bytes);

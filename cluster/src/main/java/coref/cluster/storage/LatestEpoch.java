@@ -23,24 +23,29 @@ import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.Watcher.Event.EventType;
 import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the epoch pointer linearizably, and mostly for free.
  *
  * <p>A <em>round</em> is a transaction, which a quorum must log, followed by a read on the same
  * session. It sees all that was published before it began, which a read after {@code sync} need
- * not. A round that finds the pointer not moving is also a <em>lease</em>: the distributor
- * announces an epoch and waits {@link #LEASE} before it publishes. Only the rates of clocks matter.
+ * not. A round that registers with {@link Leases} and finds the pointer at rest is also a
+ * <em>lease</em>. That is given back as soon as the pointer changes.
  */
 final class LatestEpoch implements AutoCloseable {
-  static final Duration LEASE = Duration.ofMillis(300);
-
+  private static final Logger LOG = LoggerFactory.getLogger(LatestEpoch.class);
+  private static final Duration RENEW_WITH = Leases.TERM.dividedBy(3);
   private static final int MANIFESTS_CACHED = 8;
 
-  record Reading(Pointer pointer, Manifest manifest, long begunNanos) {
+  record Reading(Pointer pointer, Manifest manifest, long begunNanos, boolean leased) {
     boolean holdsAt(long nanos) {
-      return nanos - begunNanos <= (pointer.moving() ? 0 : LEASE.toNanos());
+      return nanos - begunNanos <= (leased ? Leases.TERM.toNanos() : 0);
     }
   }
 
@@ -59,6 +64,10 @@ final class LatestEpoch implements AutoCloseable {
   private volatile Reading lease;
   private CompletableFuture<Reading> round;
   private HedgedSessions sessions;
+  private final Watcher watcher = this::pointerChanged;
+
+  /** The znode of the lease that is held or sought, or null. Only {@link #thread} uses it. */
+  private String leaseZnode;
 
   LatestEpoch(NodeConfig node) {
     this.node = node;
@@ -78,13 +87,13 @@ final class LatestEpoch implements AutoCloseable {
     return reading;
   }
 
-  /** The last lease, if it holds. One that is half spent is renewed in the background. */
+  /** The last lease, if it holds. One that is nearly spent is renewed in the background. */
   Optional<Reading> leasedAt(long now) {
     Reading reading = lease;
     if (reading == null || !reading.holdsAt(now)) {
       return Optional.empty();
     }
-    if (!reading.holdsAt(now + LEASE.toNanos() / 2)) {
+    if (!reading.holdsAt(now + RENEW_WITH.toNanos())) {
       var unusedRenewal = round();
     }
     return Optional.of(reading);
@@ -107,12 +116,8 @@ final class LatestEpoch implements AutoCloseable {
       thread.execute(
           () -> {
             try {
-              Reading reading = sessions().call(this::round);
-              // An announcement ends no lease: the distributor is waiting for it to run out.
-              if (!reading.pointer.moving()) {
-                lease = reading;
-              }
-              begun.complete(reading);
+              begun.complete(readAndLease());
+
             } catch (IOException | RuntimeException e) {
               begun.completeExceptionally(e);
             }
@@ -122,21 +127,63 @@ final class LatestEpoch implements AutoCloseable {
     return round;
   }
 
-  private CompletableFuture<Reading> round(ZooKeeper session) {
+  /**
+   * No lease is sought while the pointer may be moving, since that would hold up the distributor.
+   */
+  private Reading readAndLease() throws IOException {
+    String znode = leaseZnode;
+    Reading reading = sessions().call(session -> round(session, znode));
+    if (reading.leased()) {
+      lease = reading;
+    } else if (reading.pointer().moving()) {
+      giveBack();
+    } else {
+      leaseZnode = Leases.newZnode();
+    }
+    return reading;
+  }
+
+  private CompletableFuture<Reading> round(ZooKeeper session, String znode) {
     long begun = System.nanoTime();
-    CompletableFuture<Code> logged = HedgedSessions.commit(session, Op.check(Pointer.ZNODE, -1));
-    CompletableFuture<byte[]> bytes = HedgedSessions.read(session, Pointer.ZNODE);
+    // A quorum also logs the refusal to create a znode that exists.
+    CompletableFuture<Code> logged =
+        HedgedSessions.commit(
+            session, znode == null ? Op.check(Pointer.ZNODE, -1) : create(znode, new byte[0]));
+    CompletableFuture<byte[]> bytes = HedgedSessions.read(session, Pointer.ZNODE, watcher);
     return logged.thenCompose(
         code ->
             switch (code) {
-              case OK -> bytes.thenCompose(b -> reading(session, Pointer.fromBytes(b), begun));
-              case NONODE -> found(session).thenCompose(outcome -> round(session));
+              case OK, NODEEXISTS ->
+                  bytes.thenCompose(
+                      b -> reading(session, Pointer.fromBytes(b), begun, znode != null));
+              case NONODE -> found(session).thenCompose(outcome -> round(session, znode));
               default -> failedFuture(KeeperException.create(code));
             });
   }
 
-  private CompletableFuture<Reading> reading(ZooKeeper session, Pointer pointer, long begun) {
-    return manifest(session, pointer.epoch()).thenApply(it -> new Reading(pointer, it, begun));
+  private CompletableFuture<Reading> reading(
+      ZooKeeper session, Pointer pointer, long begun, boolean registered) {
+    return manifest(session, pointer.epoch())
+        .thenApply(it -> new Reading(pointer, it, begun, registered && !pointer.moving()));
+  }
+
+  private synchronized void pointerChanged(WatchedEvent event) {
+    if (event.getType() == EventType.NodeDataChanged && !thread.isShutdown()) {
+      thread.execute(this::giveBack);
+    }
+  }
+
+  private void giveBack() {
+    String znode = leaseZnode;
+    lease = null;
+    leaseZnode = null;
+    try {
+      if (znode != null) {
+        sessions().call(session -> HedgedSessions.commit(session, Op.delete(znode, -1)));
+      }
+    } catch (IOException e) {
+      LOG.debug("The distributor will wait for this lease to run out", e);
+    }
   }
 
   private CompletableFuture<Manifest> manifest(ZooKeeper session, long epoch) {
@@ -155,6 +202,7 @@ final class LatestEpoch implements AutoCloseable {
     return HedgedSessions.commit(
         session,
         create(Pointer.ZNODE, new Pointer(0, 0, false).toBytes()),
+        create(Leases.ZNODE, new byte[0]),
         create(Pointer.REFITS, new byte[0]),
         create(Pointer.TICKETS, new byte[0]),
         create(Pointer.MANIFESTS, new byte[0]),
@@ -192,8 +240,15 @@ final class LatestEpoch implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    thread.shutdown();
+  public synchronized void close() {
+    if (!thread.isShutdown()) {
+      thread.execute(this::giveBack);
+      thread.execute(this::closeSessions);
+      thread.shutdown();
+    }
+  }
+
+  private void closeSessions() {
     synchronized (connecting) {
       if (sessions != null) {
         sessions.close();

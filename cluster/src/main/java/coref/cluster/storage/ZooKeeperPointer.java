@@ -20,9 +20,6 @@ import org.apache.zookeeper.data.Stat;
  * was read.
  */
 final class ZooKeeperPointer implements EpochPointer {
-  /** A tenth more than a lease, for clocks that run at different rates. */
-  private static final long WAIT_OUT_MILLIS = LatestEpoch.LEASE.toMillis() * 11 / 10;
-
   private static final int RETIRE_AT_ONCE = 500;
 
   private final CuratorFramework curator;
@@ -81,7 +78,7 @@ final class ZooKeeperPointer implements EpochPointer {
           "epoch %d cannot follow epoch %d".formatted(next.epoch(), now.epoch()));
     }
     commitAsLeader(set(new Pointer(now.epoch(), now.oldest(), true), stat.getVersion()));
-    waitOutLeases();
+    awaitEndOfLeases(stat.getVersion() + 1);
     commitAsLeader(
         set(new Pointer(next.epoch(), now.oldest(), false), stat.getVersion() + 1),
         LatestEpoch.create(znode, manifest),
@@ -137,10 +134,10 @@ final class ZooKeeperPointer implements EpochPointer {
     return Op.setData(Pointer.ZNODE, pointer.toBytes(), version);
   }
 
-  private static void waitOutLeases() throws IOException {
+  private void awaitEndOfLeases(int announced) throws IOException {
     ZooKeepers.call(
         () -> {
-          Thread.sleep(WAIT_OUT_MILLIS);
+          Leases.awaitEnd(curator.getZookeeperClient().getZooKeeper(), announced);
           return null;
         });
   }

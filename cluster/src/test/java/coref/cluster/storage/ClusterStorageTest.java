@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
@@ -140,6 +141,18 @@ class ClusterStorageTest extends StorageContract {
 
     blobs.delete(blob);
     Rig.await("the file to go", () -> !Files.exists(file));
+  }
+
+  @Test
+  void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
+    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
+    Manifest next = after(Rig.retry(publisher::latest));
+    String silent = Leases.newZnode();
+    ZooKeepers.ensure(curator, silent);
+    long began = System.nanoTime();
+    publisher.publish(next);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Leases.TERM);
+    Rig.await("the lease to be forgotten", () -> curator.checkExists().forPath(silent) == null);
   }
 
   @Test

@@ -31,7 +31,7 @@ public final class HedgedReads {
    */
   public record Patience(Duration eager, Duration hedge, Duration deadline) {
     public static final Patience QUERY =
-        new Patience(Duration.ofMillis(8), Duration.ofMillis(40), Duration.ofSeconds(4));
+        new Patience(Duration.ofMillis(8), Duration.ofMillis(40), Duration.ofMillis(2_500));
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
 
     Patience(Duration hedge, Duration deadline) {
