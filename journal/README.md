@@ -32,6 +32,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md)
+- [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
 - [Spark without a master](spark-without-a-master.md)

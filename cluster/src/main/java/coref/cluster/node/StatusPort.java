@@ -11,10 +11,12 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -37,7 +39,8 @@ public final class StatusPort implements AutoCloseable {
   private static final ExecutorService ASKERS = threads(Integer.MAX_VALUE);
 
   private final ServerSocket listener = new ServerSocket();
-  private final ExecutorService answerers = threads(MAX_CONNECTIONS);
+  private final ExecutorService answerers = threads(2 * MAX_CONNECTIONS);
+  private final Queue<Socket> open = new ArrayDeque<>();
   private final Secret secret;
   private final Supplier<?> status;
 
@@ -89,6 +92,7 @@ public final class StatusPort implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
+        makeRoomFor(socket);
         try {
           answerers.execute(() -> answer(socket));
         } catch (RejectedExecutionException e) {
@@ -98,6 +102,15 @@ public final class StatusPort implements AutoCloseable {
         // Closed, or this one connection failed: the loop's condition tells which.
       }
     }
+  }
+
+  /** An honest asker is done within moments, so the oldest is likely a stranger who trickles. */
+  private void makeRoomFor(Socket socket) throws IOException {
+    open.removeIf(Socket::isClosed);
+    if (open.size() == MAX_CONNECTIONS) {
+      open.remove().close();
+    }
+    open.add(socket);
   }
 
   private void answer(Socket socket) {
