@@ -36,6 +36,11 @@ public final class NodeClusterManager implements ExternalClusterManager {
       public String applicationId() {
         return APPLICATION;
       }
+
+      @Override
+      public String logName() {
+        return CoarseGrainedSchedulerBackend.class.getName();
+      }
     };
   }
 

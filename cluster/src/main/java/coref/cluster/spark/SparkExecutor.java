@@ -7,13 +7,16 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.store.epoch.Site;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.spark.TaskState;
 import org.apache.spark.executor.CoarseGrainedExecutorBackend;
 import org.apache.spark.executor.Executor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
+import scala.Enumeration;
 import scala.Option;
 
 /**
@@ -114,7 +117,22 @@ public final class SparkExecutor {
                   SLOTS_A_CORE * node.cores(),
                   env,
                   Option.empty(),
-                  profile));
+                  profile) {
+                /**
+                 * Nothing uses the news that a task has begun, which is half of the driver's mail.
+                 */
+                @Override
+                public void statusUpdate(long task, Enumeration.Value state, ByteBuffer result) {
+                  if (TaskState.isFinished(state)) {
+                    super.statusUpdate(task, state, result);
+                  }
+                }
+
+                @Override
+                public String logName() {
+                  return CoarseGrainedExecutorBackend.class.getName();
+                }
+              });
           return joined.join();
         });
   }

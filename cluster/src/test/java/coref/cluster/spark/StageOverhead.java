@@ -14,31 +14,40 @@ import java.util.TreeMap;
  */
 final class StageOverhead {
   private static final int STAGES = 20;
+  private static final int MESSAGES = 32;
   private static final int EPOCHS_A_LINE = 5;
 
   private StageOverhead() {}
 
-  /** Arguments: a folder, nodes, shards, epochs, then any of spark.NAME=VALUE, -JVM_OPTION. */
+  /**
+   * Arguments: a folder, nodes, cores a node, shards, epochs, then any of spark.NAME=VALUE,
+   * -JVM_OPTION.
+   */
   public static void main(String[] args) throws Exception {
-    int shards = Integer.parseInt(args[2]);
-    List<String> extras = List.of(args).subList(4, args.length);
+    int shards = Integer.parseInt(args[3]);
+    List<String> extras = List.of(args).subList(5, args.length);
     Map<String, String> settings = new TreeMap<>();
     extras.stream()
         .filter(extra -> extra.startsWith("spark."))
         .map(extra -> extra.split("=", 2))
         .forEach(pair -> settings.put(pair[0], pair[1]));
     try (SparkRig rig =
-        new SparkRig(Path.of(args[0]), Integer.parseInt(args[1]), 1, shards, settings)) {
+        new SparkRig(
+            Path.of(args[0]),
+            Integer.parseInt(args[1]),
+            Integer.parseInt(args[2]),
+            shards,
+            settings)) {
       rig.startExecutors(
           extras.stream().filter(extra -> extra.startsWith("-")).toArray(String[]::new));
-      for (int done = 0; done < Integer.parseInt(args[3]); done += EPOCHS_A_LINE) {
+      for (int done = 0; done < Integer.parseInt(args[4]); done += EPOCHS_A_LINE) {
         long began = System.nanoTime();
         long driver = cpuMillis(ProcessHandle.current());
         long executor = executorCpuMillis(rig);
         for (int epoch = 0; epoch < EPOCHS_A_LINE; epoch++) {
           try (EpochWorkers workers = rig.driver.begin(Manifest.empty(shards, 0), 0)) {
             for (int stage = 0; stage < STAGES; stage++) {
-              workers.run(new Gossip(2 * shards));
+              workers.run(new Gossip(MESSAGES));
             }
           }
         }
