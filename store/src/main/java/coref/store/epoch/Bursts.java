@@ -15,6 +15,17 @@ final class Bursts {
   /** More than this in one window is a burst. A steady feed stays below. */
   private static final int MENTIONS_A_WINDOW = 500;
 
+  /** A cluster of more shards than this has larger feeds, in proportion. */
+  private static final int SHARDS = 32;
+
+  /**
+   * For each shard, in one window. That is more than twice what epochs can resolve, so it soon
+   * fills the backlog, and waiting for that costs little beside the epoch to come.
+   */
+  private static final int FLOOD = 250;
+
+  static final int FLOODED_WINDOWS = 120;
+
   /** A request that a busy gateway holds can be this far behind the others. */
   private static final int QUIET_WINDOWS = 4;
 
@@ -55,18 +66,23 @@ final class Bursts {
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
-  Cut awaitEnd(Cut published, Cut cut) throws IOException, InterruptedException {
+  Cut awaitEnd(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
     if (window.isZero()) {
       return cut;
     }
     long unwatched = steadyFor.dividedBy(window);
-    wasBurst = cut.mentionsSince(published) > MENTIONS_A_WINDOW * Math.max(1, unwatched);
+    long steady = (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
+    wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
     int wanted = wasBurst ? QUIET_WINDOWS : unwatched > 0 ? 0 : FIRST_WINDOWS;
-    for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS; windows++) {
+    int flooded = 0;
+    for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS + flooded; windows++) {
       Thread.sleep(window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
-      boolean quiet = cut.mentionsSince(before) <= MENTIONS_A_WINDOW;
+      boolean quiet = cut.mentionsSince(before) <= steady;
+      if (cut.mentionsSince(before) >= (long) FLOOD * shards) {
+        flooded = Math.min(flooded + 1, FLOODED_WINDOWS);
+      }
       wasBurst |= !quiet;
       wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
     }

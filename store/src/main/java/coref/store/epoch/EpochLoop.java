@@ -142,7 +142,7 @@ public final class EpochLoop implements AutoCloseable {
       bursts.idle();
       return false;
     }
-    cut = bursts.awaitEnd(base.cut(), cut);
+    cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests);

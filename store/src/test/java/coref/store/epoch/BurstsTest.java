@@ -67,12 +67,18 @@ class BurstsTest {
         .isEqualTo(5_000L * Bursts.MOST_WINDOWS);
   }
 
+  @Test
+  void aFloodIsWaitedForLongerButNotForEver() throws Exception {
+    assertThat(taken(over(LongStream.generate(() -> 20_000)), 0))
+        .isEqualTo(20_000L * (Bursts.MOST_WINDOWS + Bursts.FLOODED_WINDOWS));
+  }
+
   private static Bursts over(LongStream arrivals) {
     return new Bursts(new GrowingLog(arrivals.iterator()), WINDOW);
   }
 
   private static long taken(Bursts bursts, long waiting) throws Exception {
-    return bursts.awaitEnd(Cut.EMPTY, cutAt(waiting)).mentionsSince(Cut.EMPTY);
+    return bursts.awaitEnd(Cut.EMPTY, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
   }
 
   private static Cut cutAt(long mentions) {
