@@ -5,33 +5,48 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.ByteWriter;
 import coref.model.Decision;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Writes the {@link Docket}, and tallies how its counts change. */
-record Clerk(Docket docket, Shard shard, Tally tally) {
+final class Clerk {
+  private final Docket docket;
+  private final Shard shard;
+  private final Tally tally;
+
+  /** The rows of {@link Docket#DECIDED} in use. That of a much decided mention is long. */
+  private final Map<Long, LongSortedSet> lists = new HashMap<>();
+
   Clerk(Shard shard, Tally tally) {
-    this(new Docket(shard), shard, tally);
+    this.docket = new Docket(shard);
+    this.shard = shard;
+    this.tally = tally;
   }
 
-  /** Returns whether the ruling made its decision stand, or cease to. */
-  boolean enter(Ruling ruling) {
-    Decision decision = ruling.decision();
-    long key = docket.find(decision);
-    Verdict before = key < 0 ? Verdict.none(decision) : docket.verdict(key);
+  /** Before {@link #finish}, it lists no new verdict under its mentions. */
+  Docket docket() {
+    return docket;
+  }
+
+  Verdict verdictOn(Decision decision) {
+    long key = find(decision);
+    return key < 0 ? Verdict.none(decision) : docket.verdict(key);
+  }
+
+  /** Writes a verdict, which is placed by the ticket if it is new. */
+  void enter(Verdict before, Verdict after, long ticket) {
+    long key = find(after.decision());
     if (key < 0) {
-      key = Docket.END - ruling.signature().ticket();
+      key = Docket.END - ticket;
       while (shard.get(Docket.VERDICTS, key) != null) {
         key--; // Only if tickets were given out again, as after a restore from a backup.
       }
-      list(key, decision.first());
-      list(key, decision.second());
+      listOf(after.decision().first()).add(key);
+      listOf(after.decision().second()).add(key);
     }
-    Verdict after = before.after(ruling);
-    boolean turned = after.stands() != before.stands();
-    replace(key, before, turned ? after.judged(after.stands(), List.of()) : after);
-    return turned;
+    replace(key, before, after);
   }
 
   void replace(long key, Verdict before, Verdict after) {
@@ -48,14 +63,24 @@ record Clerk(Docket docket, Shard shard, Tally tally) {
     }
   }
 
-  private void list(long key, String mention) {
-    long[] keys = docket.keysOn(mention);
-    int place = -1 - Arrays.binarySearch(keys, key);
-    if (place >= 0) {
-      long[] more = LongArrays.setLength(keys, keys.length + 1);
-      System.arraycopy(keys, place, more, place + 1, keys.length - place);
-      more[place] = key;
-      shard.put(Docket.DECIDED, Docket.keyOf(mention), new ByteWriter().longs(more).toBytes());
+  void finish() {
+    lists.forEach(
+        (row, keys) -> shard.put(Docket.DECIDED, row, new ByteWriter().longs(keys.toLongArray()).toBytes()));
+  }
+
+  /** The key of the decision's verdict, or -1. */
+  private long find(Decision decision) {
+    LongSortedSet first = listOf(decision.first());
+    LongSortedSet second = listOf(decision.second());
+    for (long key : first.size() < second.size() ? first : second) {
+      if (first.contains(key) && second.contains(key) && docket.verdict(key).decision().equals(decision)) {
+        return key;
+      }
     }
+    return -1;
+  }
+
+  private LongSortedSet listOf(String mention) {
+    return lists.computeIfAbsent(Docket.keyOf(mention), row -> new LongRBTreeSet(docket.keysOn(mention)));
   }
 }

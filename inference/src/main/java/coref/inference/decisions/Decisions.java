@@ -3,10 +3,16 @@ package coref.inference.decisions;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 
-/** Drives the stages that bring the docket up to date. */
+/** Runs the stages that bring the docket up to date, and names what they tally. */
 public final class Decisions {
   /** Rulings that the epoch read. */
   public static final String RULINGS = "rulings";
+
+  /** Mentions with decisions that the epoch revised. */
+  public static final String RELEASED = "released";
+
+  /** Mentions whose decisions are judged again. */
+  public static final String SUMMONED = "summoned";
 
   /** The change in the number of decisions that stand. */
   public static final String STANDING = "decisions";
@@ -14,11 +20,8 @@ public final class Decisions {
   /** The change in the number of those that are contradicted. */
   public static final String CONTRADICTED = "contradicted";
 
-  /** Mentions with decisions that the epoch revised. */
-  static final String RELEASED = "released";
-
-  /** Mentions whose decisions are judged again. */
-  static final String SUMMONED = "summoned";
+  /** How many an epoch can summon. One ruling concerns two circles, which always fit. */
+  public static final int MOST_SUMMONED = 3 * Circles.MOST_ENDS / 2;
 
   // The channels.
   static final int TO_HEAR = 16;
@@ -30,25 +33,16 @@ public final class Decisions {
 
   private Decisions() {}
 
-  /** Whether an epoch that has tallied this so far has anything to {@link #judge}. */
-  public static boolean arePending(Tally tally) {
-    return tally.get(RULINGS) + tally.get(RELEASED) > 0;
+  /** Takes up the epoch's rulings and revisions, once every mention has its entity. */
+  public static Tally hear(Workers workers) {
+    Tally tally = workers.run(new Submit());
+    tally.add(workers.run(new Hear()));
+    return tally;
   }
 
-  /**
-   * Takes up the epoch's rulings and revisions, once every mention has its entity.
-   *
-   * @return whether {@link Order}s are on their way to the next stage
-   */
-  public static boolean judge(Workers workers, int generation, Tally tally) {
-    tally.add(workers.run(new Submit()));
-    Tally heard = workers.run(new Hear());
-    tally.add(heard);
-    if (heard.get(SUMMONED) == 0) {
-      return false;
-    }
+  /** Judges the mentions that {@link #hear} summoned, and sends the next stage their {@link Order}s. */
+  public static Tally rule(Workers workers, int generation) {
     workers.run(new Locate(generation));
-    tally.add(workers.run(new Rule()));
-    return true;
+    return workers.run(new Rule());
   }
 }

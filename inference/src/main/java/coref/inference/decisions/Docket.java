@@ -5,9 +5,7 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
 import coref.inference.stage.Table.Kind;
 import coref.model.ByteReader;
-import coref.model.Decision;
 import coref.model.Hashes;
-import java.util.Arrays;
 
 /**
  * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
@@ -41,16 +39,5 @@ public record Docket(Rows rows) {
   public long[] keysOn(String mention) {
     byte[] row = rows.get(DECIDED, keyOf(mention));
     return row == null ? new long[0] : new ByteReader(row).longs();
-  }
-
-  /** The key of the decision's verdict, or -1. */
-  public long find(Decision decision) {
-    long[] second = keysOn(decision.second());
-    for (long key : keysOn(decision.first())) {
-      if (Arrays.binarySearch(second, key) >= 0 && verdict(key).decision().equals(decision)) {
-        return key;
-      }
-    }
-    return -1;
   }
 }

@@ -1,56 +1,64 @@
 package coref.inference.decisions;
 
+import coref.inference.decisions.Ruling.Signature;
 import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.model.Decision;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
 
 /**
  * Enters the rulings in the docket, and summons the mentions whose decisions have to be judged
- * again: those that something happened to, and all that a chain of "same" joins to them.
+ * again: the {@link Circles} of those that something happened to.
  */
 record Hear() implements Stage {
+  private static final String NO_ROOM =
+      "The mentions that \"same\" joins to these already have about "
+          + Circles.MOST_ENDS / 2
+          + " decisions. Revoke some, or give the mentions one identifier instead.";
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Clerk clerk = new Clerk(shard, tally);
-    Queue<String> concerned = new ArrayDeque<>();
-    mail.receive(Decisions.TO_REHEAR, in -> concerned.add(in.string()));
+    Circles circles = new Circles(clerk.docket());
+    mail.receive(Decisions.TO_REHEAR, in -> addIfRoom(in.string(), circles));
     List<Ruling> rulings = new ArrayList<>();
     mail.receive(Decisions.TO_HEAR, in -> rulings.add(Ruling.readFrom(in)));
     rulings.sort(Comparator.comparingLong(ruling -> ruling.signature().ticket()));
-    for (Ruling ruling : rulings) {
-      if (clerk.enter(ruling)) {
-        concerned.addAll(ruling.decision().mentions());
-      }
+    for (int i = 0; i < rulings.size() && !isFull(circles); i++) {
+      hear(rulings.get(i), clerk, circles);
     }
-    Set<String> summoned = new HashSet<>();
-    for (String mention; (mention = concerned.poll()) != null; ) {
-      if (summoned.add(mention)) {
-        mail.send(Decisions.TO_LOCATE, Lookup.keyOf(mention)).string(mention);
-        addTheSameAs(mention, clerk.docket(), concerned);
-      }
-    }
-    tally.add(Decisions.SUMMONED, summoned.size());
+    clerk.finish();
+    circles.mentions().forEach(id -> mail.send(Decisions.TO_LOCATE, Lookup.keyOf(id)).string(id));
+    tally.add(Decisions.SUMMONED, circles.mentions().size());
   }
 
-  private static void addTheSameAs(String mention, Docket docket, Queue<String> concerned) {
-    for (long key : docket.keysOn(mention)) {
-      Verdict verdict = docket.verdict(key);
-      Decision decision = verdict.decision();
-      if (verdict.stands()
-          && decision.kind() == Decision.Kind.SAME
-          && decision.mentions().contains(mention)) {
-        concerned.add(decision.other(mention));
-      }
+  private static void addIfRoom(String mention, Circles circles) {
+    if (!isFull(circles)) {
+      circles.add(mention);
     }
+  }
+
+  /** Then the stage is void, and the cut is taken in shares. */
+  private static boolean isFull(Circles circles) {
+    return circles.mentions().size() > Decisions.MOST_SUMMONED;
+  }
+
+  private static void hear(Ruling ruling, Clerk clerk, Circles circles) {
+    Verdict before = clerk.verdictOn(ruling.decision());
+    Verdict after = before.after(ruling);
+    if (after.stands() != before.stands()) {
+      ruling.decision().mentions().forEach(circles::add);
+      if (after.stands() && !circles.admit(ruling.decision())) {
+        Signature made = ruling.signature();
+        Signature refusal = new Signature(made.ticket(), made.time(), "coref", NO_ROOM);
+        after = after.after(new Ruling(ruling.decision(), true, refusal));
+      }
+      after = after.judged(after.stands(), List.of());
+    }
+    clerk.enter(before, after, ruling.signature().ticket());
   }
 }

@@ -63,9 +63,7 @@ public final class Distributor {
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
     List<Tally> rounds =
         Rounds.search(workers, context(epoch, state).withLooking(looking), state.review());
-    if (Decisions.arePending(totals) && Decisions.judge(workers, state.generation(), totals)) {
-      rounds.addAll(Rounds.regroup(workers, context(epoch, state)));
-    }
+    rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());

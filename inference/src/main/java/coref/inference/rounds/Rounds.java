@@ -18,6 +18,7 @@ final class Rounds {
   private final Pipeline workers;
   private final List<Tally> rounds = new ArrayList<>();
   private Context context;
+  private boolean regrouping;
 
   private Rounds(Pipeline workers, Context context) {
     this.workers = workers;
@@ -37,11 +38,11 @@ final class Rounds {
     return search.rounds;
   }
 
-  /** Carries out the docket's orders, and searches on from there. */
+  /** Samples what {@link Lift} has sent, and lets the entities that come of it look around once. */
   static List<Tally> regroup(Pipeline workers, Context context) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Tally());
-    search.run(new Lift(context));
+    search.regrouping = true;
     search.run(new Regroup(context));
     search.followEdges();
     return search.rounds;
@@ -93,6 +94,9 @@ final class Rounds {
   }
 
   private boolean isWorthwhile() {
+    if (regrouping) {
+      return context.round() == 0 || current().get(Counts.LARGE_WAITING) > 0;
+    }
     long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
     // Two halves of a giant gain no more by merging than two mentions do, and matter far more.
     return context.round() < ALWAYS_WORTHWHILE

@@ -1,5 +1,7 @@
 package coref.inference.rounds;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Arrays;
 import static coref.inference.People.MODEL;
 import static coref.model.Decision.Kind.DIFFERENT;
 import static coref.model.Decision.Kind.SAME;
@@ -131,6 +133,24 @@ final class DecisionsTest {
   }
 
   @Test
+  void aChainTooLongForOneWorkerIsCutWithAReasonAndSeveralAtOnceAskForPasses() {
+    add("m", 30_010, "Maria Okafor", MARIA);
+    advance(false);
+    for (int i = 0; i < 10_001; i++) {
+      make(SAME, "m" + i, "m" + (i + 1));
+    }
+    assertThat(advance(false).decisions()).isEqualTo(10_000);
+    Verdict refused = verdictOn(new Decision(SAME, "m10000", "m10001"));
+    assertThat(refused.status()).isEqualTo(Status.REVOKED);
+    assertThat(refused.revoked().note()).contains("10000 decisions");
+
+    for (int i = 10_000; i < 30_008; i += 2) {
+      make(DIFFERENT, "m" + i, "m" + (i + 1));
+    }
+    assertThatThrownBy(() -> advance(false)).isInstanceOf(OverflowException.class);
+  }
+
+  @Test
   void anEpochWithoutNewsOfDecisionsRunsNoStageForThem() {
     add("m", 3, "Maria Okafor", MARIA);
     epoch(false);
@@ -189,8 +209,8 @@ final class DecisionsTest {
     rulings.add(new Ruling(decision, true, new Ruling.Signature(++tickets, 0, "", "")));
   }
 
-  /** Runs one epoch on what was sent since the last, and checks all of it. */
-  private Map<String, Long> epoch(boolean refit) {
+  /** Runs one epoch on what was sent since the last. */
+  private Resolution advance(boolean refit) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
     Source.WithRulings source =
         (part, parts, toMentions, toRulings) -> {
@@ -202,6 +222,12 @@ final class DecisionsTest {
     Resolution resolution = resolver.advance(source, refit);
     mentions.clear();
     rulings.clear();
+    return resolution;
+  }
+
+  /** The same, and checks all of it. */
+  private Map<String, Long> epoch(boolean refit) {
+    Resolution resolution = advance(refit);
     entityOf = Audit.of(resolver, corpus, standing);
     standing.forEach(this::checkVerdict);
     assertThat(resolution.decisions()).isEqualTo(standing.size());
@@ -242,6 +268,10 @@ final class DecisionsTest {
 
   private Verdict verdictOn(Decision decision) {
     Docket docket = new Docket(resolver.at(Docket.HOME).rows());
-    return docket.verdict(docket.find(decision));
+    return Arrays.stream(docket.keysOn(decision.first()))
+        .mapToObj(docket::verdict)
+        .filter(verdict -> verdict.decision().equals(decision))
+        .findAny()
+        .orElseThrow();
   }
 }

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.store.answers.Sums;
 import coref.server.Pool;
 import coref.store.Blobs;
 import coref.store.Manifest;
@@ -19,6 +20,7 @@ final class Scorers implements AutoCloseable {
   private final Queries queries;
   private final Turns turns = new Turns(AT_ONCE);
   private final Pool pool = Pool.yielding("scorer", Math.min(Pool.CORES, AT_ONCE));
+  private final Sums sums = new Sums(pool::execute);
 
   Scorers(Blobs blobs, Queries queries) {
     this.blobs = blobs;
@@ -31,7 +33,7 @@ final class Scorers implements AutoCloseable {
     return turns.take(
         () ->
             pool.call(() -> StoredModels.load(blobs, address))
-                .thenApply(model -> queries.reader(snapshot).scorer(model, pool::execute))
+                .thenApply(model -> queries.reader(snapshot).scorer(model, sums))
                 .thenCompose(work));
   }
 

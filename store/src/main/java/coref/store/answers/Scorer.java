@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -42,12 +41,14 @@ public final class Scorer {
 
   private final Asker asker;
   private final Model model;
+  private final Sums sums;
   private final Executor executor;
 
-  Scorer(Asker asker, Model model, Executor executor) {
+  Scorer(Asker asker, Model model, Sums sums) {
     this.asker = asker;
     this.model = model;
-    this.executor = executor;
+    this.sums = sums;
+    this.executor = sums.executor();
   }
 
   public CompletableFuture<Explanation> explain(Resolved resolved) {
@@ -70,18 +71,12 @@ public final class Scorer {
   private CompletableFuture<List<Fit>> fits(
       Summary lone, Mention.Type type, List<String> entities, String own) {
     return nearest(lone)
-        .thenCompose(
-            nearest ->
-                asker.askAll(
-                    Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream())
-                        .flatMap(ids -> ids)
-                        .distinct()
-                        .map(id -> new SumOf(Ids.parse(id)))
-                        .toList()))
+        .thenApply(nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
+        .thenApply(ids -> ids.flatMap(some -> some).distinct().map(Ids::parse).toList())
+        .thenCompose(ids -> sums.of(ids, asker, model))
         .thenApplyAsync(
-            sums ->
-                sums.stream()
-                    .flatMap(Optional::stream)
+            found ->
+                found.stream()
                     .filter(sum -> sum.entity().type() == type)
                     .map(sum -> fit(lone, sum, sum.entity().id().equals(own)))
                     .sorted(Comparator.comparingLong(Fit::gain).reversed())
@@ -111,14 +106,21 @@ public final class Scorer {
   }
 
   /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
-  private Fit fit(Summary lone, SumOf.Answer sum, boolean holdsIt) {
-    Summary entity = sum.summary(model);
-    if (holdsIt) {
-      entity.remove(lone);
+  private static Fit fit(Summary lone, Sums.Sum sum, boolean holdsIt) {
+    Map<String, Long> terms;
+    Map<String, Long> without;
+    Summary entity = sum.summary();
+    synchronized (entity) {
+      if (holdsIt) {
+        entity.remove(lone);
+      }
+      without = entity.terms();
+      entity.add(lone);
+      terms = new LinkedHashMap<>(entity.terms());
+      if (!holdsIt) {
+        entity.remove(lone);
+      }
     }
-    Map<String, Long> without = entity.terms();
-    entity.add(lone);
-    Map<String, Long> terms = new LinkedHashMap<>(entity.terms());
     terms.replaceAll((name, with) -> with - without.get(name));
     return new Fit(sum.entity(), terms);
   }
@@ -127,12 +129,8 @@ public final class Scorer {
     List<Fit> others = new ArrayList<>(fits);
     Fit held = fits.stream().filter(fit -> fit.entity().id().equals(own)).findAny().orElseThrow();
     others.remove(held);
-    List<CompletableFuture<Alternative>> alternatives =
-        others.stream().limit(ALTERNATIVES).map(this::withMention).toList();
-    return CompletableFuture.allOf(alternatives.toArray(CompletableFuture[]::new))
-        .thenApply(
-            done ->
-                new Explanation(held, alternatives.stream().map(CompletableFuture::join).toList()));
+    return Futures.all(others.stream().limit(ALTERNATIVES).map(this::withMention).toList())
+        .thenApply(alternatives -> new Explanation(held, alternatives));
   }
 
   private CompletableFuture<Alternative> withMention(Fit fit) {

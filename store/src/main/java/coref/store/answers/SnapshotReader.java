@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Reads one snapshot across its shards. It never blocks and holds no state, so make one for each
@@ -77,9 +76,9 @@ public final class SnapshotReader {
     return feed.read(asker, limit);
   }
 
-  /** With this snapshot's model, and where to work with it. */
-  public Scorer scorer(Model model, Executor executor) {
-    return new Scorer(asker, model, executor);
+  /** With this snapshot's model. */
+  public Scorer scorer(Model model, Sums sums) {
+    return new Scorer(asker, model, sums);
   }
 
   public DecisionReader decisions() {

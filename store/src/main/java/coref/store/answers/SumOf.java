@@ -4,19 +4,12 @@ import coref.inference.hierarchy.StoredEntity;
 import coref.inference.rows.Lookup;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.Model;
-import coref.model.Summary;
 import java.util.Optional;
 
-/** An entity with its summary, unless it is retired. */
-record SumOf(long key) implements Question<Optional<SumOf.Answer>> {
-  /** {@code head} is as little of the entity's row as gives its summary. */
-  record Answer(Entity entity, byte[] head) {
-    /** A summary of the caller's own. */
-    Summary summary(Model model) {
-      return new StoredEntity(0, head, model, 0).summary();
-    }
-  }
+/** An entity that is not retired, with its summary unless that has more bytes than are allowed. */
+record SumOf(long key, int allowed) implements Question<Optional<SumOf.Answer>> {
+  /** {@code head} is as little of the entity's row as gives its summary, or empty if too long. */
+  record Answer(Entity entity, byte[] head) {}
 
   @Override
   public Kind kind() {
@@ -25,11 +18,11 @@ record SumOf(long key) implements Question<Optional<SumOf.Answer>> {
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key);
+    out.fixed64(key).varint(allowed);
   }
 
   static SumOf readFrom(ByteReader in) {
-    return new SumOf(in.fixed64());
+    return new SumOf(in.fixed64(), in.count());
   }
 
   @Override
@@ -38,14 +31,13 @@ record SumOf(long key) implements Question<Optional<SumOf.Answer>> {
     out.varint(row == null ? 0 : 1);
     if (row != null) {
       new Profile(shard.rows(), key).describe().writeTo(out);
-      out.bytes(StoredEntity.head(row));
+      byte[] head = StoredEntity.head(row);
+      out.bytes(head.length <= allowed ? head : new byte[0]);
     }
   }
 
   @Override
   public Optional<Answer> readAnswer(ByteReader in) {
-    return in.count() == 0
-        ? Optional.empty()
-        : Optional.of(new Answer(Entity.readFrom(in), in.bytes()));
+    return in.count() == 0 ? Optional.empty() : Optional.of(new Answer(Entity.readFrom(in), in.bytes()));
   }
 }

@@ -29,7 +29,7 @@ public final class DecisionJson {
     ObjectNode json = Export.JSON.createObjectNode();
     json.put("id", decision.id()).put("kind", decision.kind().label());
     decision.mentions().forEach(json.putArray("mentions")::add);
-    return sign(json, signature).put("note", orNull(signature.note()));
+    return sign(json, signature);
   }
 
   public static ObjectNode of(Verdict verdict) {
@@ -46,6 +46,7 @@ public final class DecisionJson {
 
   private static ObjectNode sign(ObjectNode json, Signature signature) {
     return json.put("author", orNull(signature.author()))
+        .put("note", orNull(signature.note()))
         .put("time", Instant.ofEpochMilli(signature.time()).toString());
   }
 
