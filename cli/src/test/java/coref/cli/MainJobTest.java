@@ -14,6 +14,7 @@ import coref.corpus.CorpusFolder;
 import coref.corpus.evaluation.DayEvaluation;
 import coref.corpus.evaluation.Slice;
 import coref.model.Mention;
+import coref.model.factors.Ties;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +56,9 @@ class MainJobTest {
   private static RunningCluster cluster;
   private static Corpus corpus;
   private static Random random;
+
+  /** Two mentions that an analyst calls the same, whatever the evidence says. */
+  private static List<String> decided;
 
   @BeforeAll
   static void start() throws Exception {
@@ -87,6 +92,17 @@ class MainJobTest {
   void aBaseAndTwoDaysAreResolvedAndEveryNodeAnswers() throws Exception {
     ingest("base");
     ingest("day1");
+    decided =
+        IntStream.range(0, BASE / 100)
+            .mapToObj(i -> corpus.mention(0, 100 * i).mention())
+            .filter(mention -> mention.type() == Mention.Type.PERSON)
+            .map(Mention::id)
+            .limit(2)
+            .toList();
+    String same =
+        "{\"kind\":\"same\",\"mentions\":[\"%s\",\"%s\"]}"
+            .formatted(decided.get(0), decided.get(1));
+    cluster.client(cluster.nodes().get(1)).post("/v1/decisions", same);
     ingest("day2");
     assertResolvedThrough(2, cluster.nodes());
     assertThat(cluster.coref("search", Corpus.DEMO_NAME)).contains("Okafor");
@@ -182,6 +198,10 @@ class MainJobTest {
       throws Exception {
     for (Entry node : nodes) {
       CorefClient client = cluster.client(node);
+      JsonNode why =
+          client.get("/v1/mentions/" + CorefClient.encode(decided.get(0)) + "/explanation");
+      assertThat(why.path("entity").asText()).isEqualTo(entityOf.get(decided.get(1)));
+      assertThat(why.path("terms")).anyMatch(term -> term.path("score").asLong() == Ties.WEIGHT);
       for (int i = 0; i < QUESTIONS; i++) {
         Mention asked = corpus.mention(random.nextInt(day + 1), random.nextInt(DAY)).mention();
         String entity = entityOf.get(asked.id());

@@ -65,7 +65,8 @@ final class Clerk {
 
   void finish() {
     lists.forEach(
-        (row, keys) -> shard.put(Docket.DECIDED, row, new ByteWriter().longs(keys.toLongArray()).toBytes()));
+        (row, keys) ->
+            shard.put(Docket.DECIDED, row, new ByteWriter().longs(keys.toLongArray()).toBytes()));
   }
 
   /** The key of the decision's verdict, or -1. */
@@ -73,7 +74,9 @@ final class Clerk {
     LongSortedSet first = listOf(decision.first());
     LongSortedSet second = listOf(decision.second());
     for (long key : first.size() < second.size() ? first : second) {
-      if (first.contains(key) && second.contains(key) && docket.verdict(key).decision().equals(decision)) {
+      if (first.contains(key)
+          && second.contains(key)
+          && docket.verdict(key).decision().equals(decision)) {
         return key;
       }
     }
@@ -81,6 +84,7 @@ final class Clerk {
   }
 
   private LongSortedSet listOf(String mention) {
-    return lists.computeIfAbsent(Docket.keyOf(mention), row -> new LongRBTreeSet(docket.keysOn(mention)));
+    return lists.computeIfAbsent(
+        Docket.keyOf(mention), row -> new LongRBTreeSet(docket.keysOn(mention)));
   }
 }

@@ -40,7 +40,9 @@ public final class Decisions {
     return tally;
   }
 
-  /** Judges the mentions that {@link #hear} summoned, and sends the next stage their {@link Order}s. */
+  /**
+   * Judges the mentions that {@link #hear} summoned, and sends the next stage their {@link Order}s.
+   */
   public static Tally rule(Workers workers, int generation) {
     workers.run(new Locate(generation));
     return workers.run(new Rule());

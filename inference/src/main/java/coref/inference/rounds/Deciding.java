@@ -5,7 +5,10 @@ import coref.inference.stage.Pipeline;
 import coref.inference.stage.Tally;
 import java.util.List;
 
-/** Makes the entities obey the analysts' decisions, after the search of an epoch that has news of any. */
+/**
+ * Makes the entities obey the analysts' decisions, after the search of an epoch that has news of
+ * any.
+ */
 final class Deciding {
   /** So few entities fit a heap, however large they are. */
   private static final int FEW = 16;
@@ -35,7 +38,8 @@ final class Deciding {
       throw new OverflowException("decisions concern over " + summoned + " mentions");
     }
     totals.add(Decisions.rule(workers, context.generation()));
-    long most = workers.run(new Lift(context)).sums().values().stream().max(Long::compare).orElse(0L);
+    long most =
+        workers.run(new Lift(context)).sums().values().stream().max(Long::compare).orElse(0L);
     if (news > FEW && most > context.settings().mostBytes() / EXPANSION) {
       throw new OverflowException("decisions bring " + most + " bytes of entities to one shard");
     }

@@ -15,8 +15,8 @@ import coref.model.Summary;
 
 /**
  * Carries out the docket's orders: each mention sends its host its summary with the old ties and
- * with the new, and its entity goes there too. So a sealed mention is reached like any other.
- * It tallies only the bytes of entities that each shard is sent.
+ * with the new, and its entity goes there too. So a sealed mention is reached like any other. It
+ * tallies only the bytes of entities that each shard is sent.
  */
 record Lift(Context context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */
@@ -51,7 +51,7 @@ record Lift(Context context) implements Stage {
         mail,
         escort -> {
           byte[] row = shard.get(context.tables().entities(), escort.entity());
-            mail.send(Channels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
+          mail.send(Channels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
           tally.add("bytes for shard " + shard.sharding().shardOf(escort.host()), row.length);
         });
   }

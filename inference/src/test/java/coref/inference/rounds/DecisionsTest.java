@@ -1,11 +1,10 @@
 package coref.inference.rounds;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Arrays;
 import static coref.inference.People.MODEL;
 import static coref.model.Decision.Kind.DIFFERENT;
 import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.People;
 import coref.inference.batch.Resolver;
@@ -22,6 +21,7 @@ import coref.inference.sampler.Tactics;
 import coref.model.Decision;
 import coref.model.Mention;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -132,7 +132,13 @@ public final class CorefClient {
   }
 
   public void requestRefit() throws IOException, InterruptedException {
-    send("/v1/refit", HttpRequest.newBuilder().POST(BodyPublishers.noBody()), Receiver.IN_MEMORY);
+    post("/v1/refit", "");
+  }
+
+  /** Sends a request that may safely be repeated. */
+  public JsonNode post(String path, String body) throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofString(body));
+    return parse(send(path, request, Receiver.IN_MEMORY).body());
   }
 
   /** Saves an answer in a file. A stream that breaks is fetched again from its start. */

@@ -1,10 +1,10 @@
 package coref.server.gateway;
 
-import coref.store.answers.Sums;
 import coref.server.Pool;
 import coref.store.Blobs;
 import coref.store.Manifest;
 import coref.store.answers.Scorer;
+import coref.store.answers.Sums;
 import coref.store.epoch.StoredModels;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

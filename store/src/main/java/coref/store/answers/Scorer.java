@@ -71,7 +71,8 @@ public final class Scorer {
   private CompletableFuture<List<Fit>> fits(
       Summary lone, Mention.Type type, List<String> entities, String own) {
     return nearest(lone)
-        .thenApply(nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
+        .thenApply(
+            nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
         .thenApply(ids -> ids.flatMap(some -> some).distinct().map(Ids::parse).toList())
         .thenCompose(ids -> sums.of(ids, asker, model))
         .thenApplyAsync(

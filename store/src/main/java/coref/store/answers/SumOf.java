@@ -38,6 +38,8 @@ record SumOf(long key, int allowed) implements Question<Optional<SumOf.Answer>> 
 
   @Override
   public Optional<Answer> readAnswer(ByteReader in) {
-    return in.count() == 0 ? Optional.empty() : Optional.of(new Answer(Entity.readFrom(in), in.bytes()));
+    return in.count() == 0
+        ? Optional.empty()
+        : Optional.of(new Answer(Entity.readFrom(in), in.bytes()));
   }
 }

@@ -1,8 +1,7 @@
 package coref.store.answers;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.inference.hierarchy.StoredEntity;
 import coref.model.Model;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Fetches and unpacks entities' summaries, for one gateway. A summary grows with its entity's
@@ -51,13 +51,17 @@ public final class Sums {
 
   private CompletableFuture<Optional<Sum>> of(long entity, Asker asker, Model model) {
     Key key = new Key(asker.epoch(), entity);
-    return keptOr(key, () -> asker.ask(new SumOf(entity, LONG_BYTES))
-        .thenComposeAsync(
-            found ->
-                found.isPresent() && found.get().head().length == 0
-                    ? inTurn(key, asker, model)
-                    : completedFuture(found.map(answer -> unpack(answer, model))),
-            executor));
+    return keptOr(
+        key,
+        () ->
+            asker
+                .ask(new SumOf(entity, LONG_BYTES))
+                .thenComposeAsync(
+                    found ->
+                        found.isPresent() && found.get().head().length == 0
+                            ? inTurn(key, asker, model)
+                            : completedFuture(found.map(answer -> unpack(answer, model))),
+                    executor));
   }
 
   private synchronized CompletableFuture<Optional<Sum>> inTurn(Key key, Asker asker, Model model) {
@@ -74,7 +78,8 @@ public final class Sums {
         .thenApplyAsync(found -> found.map(answer -> keep(key, unpack(answer, model))), executor);
   }
 
-  private CompletableFuture<Optional<Sum>> keptOr(Key key, Supplier<CompletableFuture<Optional<Sum>>> fetch) {
+  private CompletableFuture<Optional<Sum>> keptOr(
+      Key key, Supplier<CompletableFuture<Optional<Sum>>> fetch) {
     Sum sum;
     synchronized (this) {
       sum = kept.get(key);
@@ -85,7 +90,8 @@ public final class Sums {
   /** The newest is kept however long it is. */
   private synchronized Sum keep(Key key, Sum sum) {
     long bytes = sum.bytes + kept.values().stream().mapToLong(Sum::bytes).sum();
-    for (Iterator<Sum> oldest = kept.values().iterator(); oldest.hasNext() && bytes > KEPT_BYTES; ) {
+    for (Iterator<Sum> oldest = kept.values().iterator();
+        oldest.hasNext() && bytes > KEPT_BYTES; ) {
       bytes -= oldest.next().bytes;
       oldest.remove();
     }
