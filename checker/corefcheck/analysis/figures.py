@@ -41,7 +41,7 @@ def measure(history, fault):
         "failing_for": max(q["end"] for q in failed) - min(q["start"] for q in failed) if failed else 0,
         "p99": latencies[int(0.99 * len(latencies))],
         "ingest_pause": max((_longest_gap(times, start, end, following) for times in acknowledgements), default=0),
-        "epoch_delay": max(0, _longest_gap(history.first_seen.values(), start, end, following) - usual_epoch(history)),
+        "epoch_delay": max(0, _longest_gap(_advances(history), start, end, following) - usual_epoch(history)),
         "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
     }
 
@@ -66,10 +66,20 @@ def targets(fault):
 def usual_epoch(history):
     """The median of the run, or of its start before any fault if that is less: faults must not raise the bar."""
     first_fault = min((fault["start"] for fault in history.of("fault")), default=math.inf)
-    epochs = list(itertools.pairwise(history.first_seen.values()))
+    epochs = list(itertools.pairwise(_advances(history)))
     calm = [(earlier, later) for earlier, later in epochs if later < first_fault]
     medians = [statistics.median(later - earlier for earlier, later in some) for some in (epochs, calm) if some]
     return min(medians, default=0)
+
+
+def _advances(history):
+    """When a newer epoch than any before was seen. The first sight of an older one is no progress."""
+    times, newest = [], -1
+    for epoch, time in sorted(history.first_seen.items(), key=lambda item: item[1]):
+        if epoch > newest:
+            times.append(time)
+            newest = epoch
+    return times
 
 
 def _longest_gap(times, start, end, following):
