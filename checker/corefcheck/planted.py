@@ -14,6 +14,7 @@ FAULTS_THAT_SHOW_IT = {
     "forward": "cut-node",
     "exact": "kill-executor",
     "fresh": "kill-node,kill-executor",
+    "decisions": "kill-node,kill-server",
 }
 
 

@@ -72,7 +72,7 @@ def text(result):
             "",
         ]
     for promise, found in result["violations"].items():
-        lines.append(f"{promise:<12}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
+        lines.append(f"{promise:<14}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
         lines += [f"    {example}" for example in found["first"]]
     failed = len(broken(result))
     return "\n".join([*lines, "", f"{len(PROMISES) - failed} passed, {failed} failed"])

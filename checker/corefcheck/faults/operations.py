@@ -15,6 +15,8 @@ from .outages import cut_node, kill_node, pause_node
 
 LARGE_EPOCH = 2500
 """Mentions for each shard."""
+REFIT_IN_STEPS = 12_000
+"""A smaller corpus is refitted within one epoch."""
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 
 
@@ -62,6 +64,7 @@ def _drain(scene, node):
 
 def refit_and_kill(scene):
     """The distributor dies while the model is fitted anew."""
+    _grow(scene, REFIT_IN_STEPS)
     node = scene.holder("distributor")
     scene.expect("a refit is accepted", lambda: status_of(node.url, "/v1/refit", scene.cluster.token, b"") == 202)
     time.sleep(scene.rng.uniform(0, 6))
@@ -70,6 +73,19 @@ def refit_and_kill(scene):
         scene.outlast(node)
     node.start()
     scene.expect("the refit ends", lambda: scene.cluster.status().get("snapshot", {}).get("refitting") is False)
+
+
+def _grow(scene, mentions):
+    writers = scene.workload.writers
+
+    def grown():
+        if scene.cluster.status().get("snapshot", {}).get("mentions", 0) >= mentions:
+            return True
+        writers.send(scene.holder("node").url, writers.new_batch(scene.rng, 1000))
+        time.sleep(1)
+        return False
+
+    scene.expect(f"the corpus grows to {mentions} mentions", grown)
 
 
 def large_epoch(scene):
