@@ -55,6 +55,9 @@ final class Block {
     int size = (int) varint();
     tombstone = size == 0;
     rowEnd = rowStart + Math.max(0, size - 1);
+    if (rowEnd < rowStart || rowEnd > end) {
+      throw overrun();
+    }
     return true;
   }
 
@@ -66,9 +69,16 @@ final class Block {
     return tombstone ? Layer.TOMBSTONE : Arrays.copyOfRange(bytes, rowStart, rowEnd);
   }
 
+  private static CorruptSegmentException overrun() {
+    return new CorruptSegmentException("a row runs over the end of its block");
+  }
+
   private long varint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
+      if (rowStart == end) {
+        throw overrun();
+      }
       byte next = bytes[rowStart++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {

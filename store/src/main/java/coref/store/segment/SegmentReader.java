@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import com.github.luben.zstd.ZstdException;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import java.util.ArrayList;
@@ -19,12 +20,16 @@ public final class SegmentReader implements Layer {
 
   SegmentReader(Bytes bytes) {
     ByteReader contents = new ByteReader(contents(bytes));
-    cleared = contents.fixed64();
     List<Table> found = new ArrayList<>();
-    for (int left = contents.count(); left > 0; left--) {
-      TableHeader header = TableHeader.readFrom(contents);
-      found.add(header.table());
-      readers[header.table().id()] = new TableReader(bytes, header);
+    try {
+      cleared = contents.fixed64();
+      for (int left = contents.count(); left > 0; left--) {
+        TableHeader header = TableHeader.readFrom(contents);
+        found.add(header.table());
+        readers[header.table().id()] = new TableReader(bytes, header);
+      }
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | ZstdException e) {
+      throw new CorruptSegmentException("its list of tables is malformed: " + e.getMessage());
     }
     tables = List.copyOf(found);
   }

@@ -20,6 +20,8 @@ final class TableIndex {
       throw new CorruptSegmentException(
           "the index of " + header.table().name() + " fails its check");
     }
+    long filterBytes = stored.length - (long) header.blocks() * (Long.BYTES + Integer.BYTES);
+    require(filterBytes >= KeyFilter.LINE_WORDS * Integer.BYTES, header);
     ByteBuffer in = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
     lastKeys = new long[header.blocks() + 1];
     ends = new long[header.blocks() + 1];
@@ -29,9 +31,19 @@ final class TableIndex {
       lastKeys[block] = in.getLong();
       ends[block] = ends[block - 1] + in.getInt();
     }
+    require(
+        ends[header.blocks()] == header.index() && lastKeys[header.blocks()] == header.lastKey(),
+        header);
     filter = new int[in.remaining() / Integer.BYTES];
     in.asIntBuffer().get(filter);
     blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
+  }
+
+  private static void require(boolean fits, TableHeader header) {
+    if (!fits) {
+      throw new CorruptSegmentException(
+          "the index of " + header.table().name() + " does not fit its header");
+    }
   }
 
   boolean mayHold(long key) {

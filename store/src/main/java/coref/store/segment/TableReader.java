@@ -136,6 +136,9 @@ final class TableReader {
     }
 
     private void enter(int next) {
+      if (next > finalBlock) {
+        throw new CorruptSegmentException(header.table().name() + " ends before its last key");
+      }
       long start = index.end(next - 1);
       if (start >= aheadStart + ahead.length) {
         long limit = start + Math.min(MOST_READ_AHEAD, 2L * ahead.length);

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdException;
 import coref.model.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +84,8 @@ final class TextCodec {
           .loadDict(dictionary)
           .decompressByteArray(plain, 0, plain.length, stored, start, end - start);
       return plain;
+    } catch (ZstdException e) {
+      throw new CorruptSegmentException("a block does not fit its table's dictionary");
     } finally {
       IDLE.add(context);
     }
