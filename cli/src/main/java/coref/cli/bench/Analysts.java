@@ -11,10 +11,15 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
+import java.net.ConnectException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,6 +32,7 @@ import java.util.concurrent.Executors;
 final class Analysts implements AutoCloseable {
   private static final long GIVE_UP_MILLIS = 10_000;
   private static final int CONNECTIONS = 256;
+  private static final Duration PASSED_OVER = Duration.ofSeconds(10);
 
   private record Reply(int status, String epoch, byte[] body) {}
 
@@ -39,6 +45,7 @@ final class Analysts implements AutoCloseable {
   private final HttpClient http;
 
   // Only the loop touches these.
+  private final Map<URI, Long> downUntil = new HashMap<>();
   private long next;
   private long newestEpoch;
   private Shift shift;
@@ -116,8 +123,7 @@ final class Analysts implements AutoCloseable {
 
   private void ask(long number, long due) {
     Question question = questions.get(number);
-    // The mix repeats every hundred questions, which should not tie a kind to one gateway.
-    URI gateway = service.urls().get((int) ((number + number / 100) % service.urls().size()));
+    URI gateway = gatewayFor(number, due);
     long floor = newestEpoch;
     RequestOptions request =
         new RequestOptions()
@@ -138,7 +144,24 @@ final class Analysts implements AutoCloseable {
                                 response.statusCode(),
                                 response.getHeader("Coref-Epoch"),
                                 body.getBytes())))
-        .onComplete(result -> record(question, due, floor, result));
+        .onComplete(
+            result -> {
+              if (result.cause() instanceof ConnectException) {
+                downUntil.put(gateway, System.nanoTime() + PASSED_OVER.toNanos());
+              }
+              record(question, due, floor, result);
+            });
+  }
+
+  /** Like a load balancer, it passes over a gateway that has just refused a connection. */
+  private URI gatewayFor(long number, long now) {
+    downUntil.values().removeIf(until -> now - until > 0);
+    List<URI> urls = service.urls();
+    if (!downUntil.isEmpty() && downUntil.size() < Set.copyOf(urls).size()) {
+      urls = urls.stream().filter(url -> !downUntil.containsKey(url)).toList();
+    }
+    // The mix repeats every hundred questions, which should not tie a kind to one gateway.
+    return urls.get((int) ((number + number / 100) % urls.size()));
   }
 
   private void record(Question question, long due, long floor, AsyncResult<Reply> result) {
