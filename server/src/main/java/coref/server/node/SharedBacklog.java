@@ -20,7 +20,9 @@ final class SharedBacklog {
 
   private static final Duration FRESH = Duration.ofMillis(250);
 
-  /** What a mention takes until its epoch is old: mail, and five copies of all that it rewrites. */
+  /**
+   * What a mention takes until its epoch is old: mail, and three copies of all that it rewrites.
+   */
   private static final long DISK_BYTES_PER_MENTION = 20 << 10;
 
   private static final int MOST_SHRINKING = 16;

@@ -10,6 +10,7 @@ import coref.store.segment.SegmentFolder;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -29,7 +30,9 @@ import java.util.stream.Stream;
  *   <li>Segments whose tables the epoch has all cleared are dropped, at no cost.
  *   <li>The <i>old</i> ones are merged a slice of the keys at a time, within a budget that follows
  *       the delta's size. So no epoch rewrites the whole shard, or needs the room to.
- *   <li>While too much of the old ones is garbage, slices are merged in full, in turn.
+ *   <li>A large epoch's writes go straight into those merges, and its delta has only the other
+ *       slices. So they are written once, and what they replace is gone at once.
+ *   <li>While too much of the old ones is garbage, slices are merged in full.
  * </ul>
  */
 public final class Compactor {
@@ -39,6 +42,12 @@ public final class Compactor {
   /** With so many layers to merge, one merge is made whatever the budget. */
   private static final int OVERDUE = 7;
 
+  /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
+  private static final int RECORD_PATIENCE = 3;
+
+  /** The share of epochs that train a new dictionary for their text, to follow its changes. */
+  private static final double NEW_DICTIONARY = 1.0 / 16;
+
   /**
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
@@ -47,7 +56,7 @@ public final class Compactor {
    */
   public record Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 2.5, 0.25);
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 2.5, 0.15);
   }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
@@ -56,6 +65,7 @@ public final class Compactor {
   private final SegmentFolder folder;
   private final long epoch;
   private final Limits limits;
+  private final double ratio;
   private final Family family;
   private final int shard;
   private final Slice whole;
@@ -74,6 +84,7 @@ public final class Compactor {
     this.folder = folder;
     this.epoch = epoch;
     this.limits = limits;
+    this.ratio = limits.ratio * (family == Family.RECORD ? RECORD_PATIENCE : 1);
     this.shard = shard;
     this.whole = Slice.of(sharding, shard);
     this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
@@ -112,17 +123,27 @@ public final class Compactor {
         && whole.isCoveredBy(layers.get(old - 1))) {
       old--;
     }
-    long writtenBytes = writes.stream().mapToLong(whole::bytesOf).sum();
-    int kept = segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
-    List<Segment> delta =
-        writeDelta(Stream.concat(layers.stream().skip(kept), writes.stream()).toList(), kept == 0);
+    long writtenBytes = whole.bytesOf(writes);
+    boolean large = writtenBytes >= limits.youngBytes;
+    int kept =
+        large
+            ? old
+            : segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
+    List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
+    List<Layer> joining = large ? delta : List.of();
+    long budget = BUDGET_IN_DELTAS * whole.bytesOf(delta);
+    List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
-    List<Merge> merges =
-        plan(segments.subList(0, old), layers.subList(0, old), BUDGET_IN_DELTAS * bytes(delta));
     List<Segment> merged = new ArrayList<>();
     for (Merge merge : merges) {
-      LayerStack inputs = new LayerStack(merge.inputs().stream().map(layers::get).toList());
-      write(inputs, merge.slice(), merge.bottom()).ifPresent(merged::add);
+      List<Layer> inputs =
+          Stream.concat(merge.inputs().stream().map(layers::get), joining.stream()).toList();
+      write(inputs, merge.slice(), merge.bottom(), inputs).ifPresent(merged::add);
+    }
+    List<Segment> added = new ArrayList<>();
+    List<Layer> lenders = luck < NEW_DICTIONARY ? List.of() : layers;
+    for (Slice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
+      write(delta, slice, kept == 0, lenders).ifPresent(added::add);
     }
 
     List<Segment> stack = new ArrayList<>();
@@ -131,8 +152,8 @@ public final class Compactor {
     }
     stack.addAll(merged);
     stack.addAll(segments.subList(old, kept));
-    stack.addAll(delta);
-    return new Result(stack, bytes(delta), bytes(merged));
+    stack.addAll(added);
+    return new Result(stack, bytes(added), bytes(merged));
   }
 
   /** How many young segments go into the delta. The tiniest count as equal, to keep tiers few. */
@@ -145,32 +166,41 @@ public final class Compactor {
     return Merge.tier(sizes, limits.ratio) - 1;
   }
 
-  private List<Segment> writeDelta(List<Layer> inputs, boolean bottom) throws IOException {
-    long bytes = inputs.stream().mapToLong(whole::bytesOf).sum();
-    int files = 1;
-    while (files < SLICES && bytes / files > limits.fileBytes) {
-      files *= 2;
+  /** Joins neighbouring slices, for as long as their part of the delta fits a file. */
+  private List<Slice> files(List<Layer> delta, List<Slice> slices) {
+    List<Slice> files = new ArrayList<>();
+    for (Slice slice : slices) {
+      int end = files.size() - 1;
+      if (end >= 0
+          && files.get(end).last() + 1 == slice.first()
+          && files.get(end).upTo(slice).bytesOf(delta) <= limits.fileBytes) {
+        files.set(end, files.get(end).upTo(slice));
+      } else {
+        files.add(slice);
+      }
     }
-    LayerStack stack = new LayerStack(inputs);
-    List<Segment> delta = new ArrayList<>();
-    for (Slice slice : whole.split(files)) {
-      write(stack, slice, bottom).ifPresent(delta::add);
-    }
-    return delta;
+    return files;
   }
 
-  private List<Merge> plan(List<Segment> segments, List<Layer> layers, long budget) {
+  private List<Merge> plan(
+      List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<Slice> slices = whole.split(SLICES);
     List<Merge> merges = new ArrayList<>();
     if (Garbage.liveBytes(layers, slices) < bytes(segments) * (1 - limits.mostGarbage)) {
-      merges.addAll(affordable(Merge.due(layers, slices, true, limits), budget));
+      List<Merge> due = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
+      merges.addAll(affordable(new MergeQueue(segments).order(due, (a, b) -> 0), budget));
     }
-    List<Slice> others =
-        slices.stream()
-            .filter(slice -> merges.stream().noneMatch(m -> m.slice().contains(slice)))
-            .toList();
-    merges.addAll(affordable(Merge.due(layers, others, false, limits), budget));
+    List<Merge> due =
+        Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
+    Comparator<Merge> byDepth = Comparator.comparingInt(merge -> merge.inputs().size());
+    merges.addAll(affordable(new MergeQueue(segments).order(due, byDepth), budget));
     return merges;
+  }
+
+  private List<Slice> slicesWithout(List<Merge> merges) {
+    return whole.split(SLICES).stream()
+        .filter(slice -> merges.stream().noneMatch(merge -> merge.slice().contains(slice)))
+        .toList();
   }
 
   /**
@@ -191,15 +221,18 @@ public final class Compactor {
     return due.subList(0, count);
   }
 
-  private Optional<Segment> write(LayerStack inputs, Slice slice, boolean bottom)
-      throws IOException {
+  private Optional<Segment> write(
+      List<Layer> inputs, Slice slice, boolean bottom, List<Layer> lenders) throws IOException {
     return folder.write(
         epoch,
         shard,
         family,
         slice.first(),
         slice.last(),
-        writer -> inputs.mergeInto(writer, slice.first(), slice.last(), bottom));
+        writer -> {
+          lenders.forEach(writer::borrowDictionaries);
+          new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), bottom);
+        });
   }
 
   /** What the merges leave of the segment at this place in the stack. */

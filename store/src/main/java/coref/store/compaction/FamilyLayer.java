@@ -24,8 +24,11 @@ record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements La
     return writes.cursor(table, first, last);
   }
 
+  /** As it will be in a segment, where text takes about half. */
   @Override
   public long bytes(int table, long first, long last) {
-    return writes.bytes(table, first, last);
+    boolean text =
+        tables.stream().anyMatch(held -> held.id() == table && held.kind() == Table.Kind.TEXT);
+    return writes.bytes(table, first, last) / (text ? 2 : 1);
   }
 }

@@ -2,17 +2,20 @@ package coref.store.compaction;
 
 import coref.store.segment.Layer;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * A plan to replace the newest few layers of a slice by one.
  *
  * @param inputs their places in the stack, oldest first
  * @param bottom whether the slice has no older layer
+ * @param bytes of all the inputs in the slice
  */
-record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
+record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes, long largestInput) {
   /** How many of the newest to merge, given their sizes, oldest first. 1 means none. */
   static int tier(long[] sizes, double ratio) {
     int count = Math.min(1, sizes.length);
@@ -27,13 +30,19 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
   }
 
   /**
-   * The merges that are due, the most urgent first. Neighbouring slices with the same inputs are
-   * joined, up to the size of a file.
+   * The merges that are due. Neighbouring slices with the same inputs are joined, up to the size of
+   * a file.
    *
-   * @param full whether to merge all layers of each slice, starting where that is longest ago
+   * @param joining newer layers that any merge will take in, and that count as one
+   * @param full whether to merge all layers of each slice
    */
   static List<Merge> due(
-      List<Layer> layers, List<Slice> slices, boolean full, Compactor.Limits limits) {
+      List<Layer> layers,
+      List<Layer> joining,
+      List<Slice> slices,
+      boolean full,
+      double ratio,
+      long fileBytes) {
     List<Merge> merges = new ArrayList<>();
     for (Slice slice : slices) {
       List<Integer> column =
@@ -42,21 +51,28 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
               .boxed()
               .toList();
       long[] sizes =
-          column.stream().mapToLong(i -> Math.max(1, slice.bytesOf(layers.get(i)))).toArray();
-      int from = full ? 0 : column.size() - tier(sizes, limits.ratio());
-      if (column.size() - from >= (full ? 1 : 2)) {
-        long bytes = IntStream.range(from, sizes.length).mapToLong(i -> sizes[i]).sum();
-        Merge merge = new Merge(slice, column.subList(from, column.size()), from == 0, bytes);
+          LongStream.concat(
+                  column.stream().mapToLong(i -> Math.max(1, slice.bytesOf(layers.get(i)))),
+                  joining.isEmpty() ? LongStream.empty() : LongStream.of(slice.bytesOf(joining)))
+              .toArray();
+      int from = full ? 0 : sizes.length - tier(sizes, ratio);
+      if (full ? !column.isEmpty() : sizes.length - from >= 2) {
+        LongSummaryStatistics bytes = Arrays.stream(sizes, from, column.size()).summaryStatistics();
+        Merge merge =
+            new Merge(
+                slice,
+                column.subList(from, column.size()),
+                from == 0,
+                bytes.getSum(),
+                bytes.getMax());
         int end = merges.size() - 1;
-        if (end >= 0 && merges.get(end).canJoin(merge, limits.fileBytes())) {
+        if (end >= 0 && merges.get(end).canJoin(merge, fileBytes)) {
           merges.set(end, merges.get(end).join(merge));
         } else {
           merges.add(merge);
         }
       }
     }
-    merges.sort(
-        Comparator.comparingInt(merge -> full ? merge.inputs.get(0) : -merge.inputs.size()));
     return merges;
   }
 
@@ -68,9 +84,10 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes) {
 
   private Merge join(Merge next) {
     return new Merge(
-        new Slice(slice.first(), next.slice.last()),
+        slice.upTo(next.slice),
         inputs,
         bottom && next.bottom,
-        bytes + next.bytes);
+        bytes + next.bytes,
+        largestInput + next.largestInput);
   }
 }

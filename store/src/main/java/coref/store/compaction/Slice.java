@@ -30,6 +30,11 @@ record Slice(long first, long last) {
     return layer.firstKey() <= first && last <= layer.lastKey();
   }
 
+  /** This slice, a later one, and all between them. */
+  Slice upTo(Slice later) {
+    return new Slice(first, later.last);
+  }
+
   /** About how many bytes a segment needs for the layer's rows in this slice. */
   long bytesOf(Layer layer) {
     long bytes = 0;
@@ -37,5 +42,9 @@ record Slice(long first, long last) {
       bytes += table.kind() == Table.Kind.SCRATCH ? 0 : layer.bytes(table.id(), first, last);
     }
     return bytes;
+  }
+
+  long bytesOf(List<Layer> layers) {
+    return layers.stream().mapToLong(this::bytesOf).sum();
   }
 }

@@ -42,7 +42,7 @@ final class Collector implements AutoCloseable {
   static final Duration WHOLE_FOR = Duration.ofSeconds(30);
 
   /** Beyond that, old snapshots may keep this much besides their record. */
-  static final long SPARE_BYTES_PER_SHARD = 16 << 20;
+  static final long SPARE_BYTES_PER_SHARD = 4 << 20;
 
   private final Storage storage;
   private final long retentionNanos;

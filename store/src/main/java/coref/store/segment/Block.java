@@ -45,6 +45,15 @@ final class Block {
     return (int) crc.getValue();
   }
 
+  /** Another reader of the rows that are left. */
+  Block copy() {
+    return new Block(bytes, rowEnd, end, key);
+  }
+
+  int size() {
+    return bytes.length;
+  }
+
   boolean next() {
     if (rowEnd == end) {
       return false;

@@ -2,6 +2,7 @@ package coref.store.segment;
 
 import coref.inference.stage.Table;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Changes to a shard's tables, which hide what older layers say: a segment, or a stage's writes.
@@ -35,6 +36,11 @@ public interface Layer {
   byte[] get(int table, long key);
 
   RowCursor cursor(int table, long first, long last);
+
+  /** The dictionary of the table's text, if it was trained and so suits other such text too. */
+  default Optional<byte[]> trainedDictionary(int table) {
+    return Optional.empty();
+  }
 
   /** About how many bytes the table's rows in this range take up. */
   long bytes(int table, long first, long last);

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's copy of one segment, open: the blob itself if it is stored here and intact, or else a
  * fetched file. Both have the same bytes, so one can take the other's place under any reader.
- * Fetched files are never fsynced: one that a power cut has spoiled fails its checksum.
+ * Fetched files are never fsynced: one that a power cut has spoiled fails its checksums.
  */
 final class LocalCopy implements Bytes {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
@@ -52,14 +52,24 @@ final class LocalCopy implements Bytes {
     return blobs.folderOnThisNode().map(folder -> folder.resolve(Long.toString(segment.blob())));
   }
 
+  /** Takes a file of the right length on trust, since every read checks what it reads. */
   void open() throws IOException {
     if (reader == null) {
       synchronized (this) {
         if (reader == null) {
-          replace(file);
-          reader = new SegmentReader(this);
+          reader = firstReader();
         }
       }
+    }
+  }
+
+  private SegmentReader firstReader() throws IOException {
+    try {
+      use(new FileBytes(seemsHere(segment, blobs) ? blobOf(segment, blobs).orElseThrow() : cached));
+      return new SegmentReader(this);
+    } catch (NoSuchFileException | CorruptSegmentException e) {
+      replace(file);
+      return new SegmentReader(this);
     }
   }
 

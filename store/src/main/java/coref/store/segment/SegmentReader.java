@@ -5,6 +5,7 @@ import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads what {@link SegmentWriter} wrote. Thread-safe. Any method may throw {@link
@@ -78,6 +79,11 @@ public final class SegmentReader implements Layer {
     return readers[table] == null
         ? new MergedCursor(List.of())
         : readers[table].cursor(first, last);
+  }
+
+  @Override
+  public Optional<byte[]> trainedDictionary(int table) {
+    return Optional.ofNullable(readers[table]).flatMap(TableReader::trainedDictionary);
   }
 
   @Override

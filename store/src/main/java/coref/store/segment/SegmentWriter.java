@@ -5,7 +5,10 @@ import coref.model.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Writes a segment, table by table. The same rows give the same bytes.
@@ -27,6 +30,7 @@ public final class SegmentWriter {
   private final Output out;
   private final boolean compressText;
   private final List<TableHeader> headers = new ArrayList<>();
+  private final Map<Integer, byte[]> borrowed = new HashMap<>();
   private long cleared;
 
   /** Text is not worth compressing in a segment that lives for one epoch only. */
@@ -36,10 +40,18 @@ public final class SegmentWriter {
     out.next().fixed64(MAGIC).fixed32(VERSION);
   }
 
+  /** Has text compressed as the layer's is, unless a later call finds another dictionary for it. */
+  public void borrowDictionaries(Layer lender) {
+    for (Table table : lender.tables()) {
+      lender.trainedDictionary(table.id()).ifPresent(found -> borrowed.put(table.id(), found));
+    }
+  }
+
   /** Writes all of a table's rows and tombstones. */
   public void write(Table table, RowCursor rows) throws IOException {
     boolean compressed = compressText && table.kind() == Table.Kind.TEXT;
-    try (TableWriter writer = new TableWriter(out, table, compressed)) {
+    Optional<byte[]> dictionary = Optional.ofNullable(borrowed.get(table.id()));
+    try (TableWriter writer = new TableWriter(out, table, compressed, dictionary)) {
       while (rows.next()) {
         writer.add(rows.key(), rows.row());
       }

@@ -2,6 +2,7 @@ package coref.store.segment;
 
 import coref.inference.stage.Table;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -17,6 +18,11 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   @Override
   public long cleared() {
     return copy.reader().cleared();
+  }
+
+  @Override
+  public Optional<byte[]> trainedDictionary(int table) {
+    return copy.reader().trainedDictionary(table);
   }
 
   @Override

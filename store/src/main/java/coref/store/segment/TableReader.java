@@ -2,6 +2,7 @@ package coref.store.segment;
 
 import com.github.luben.zstd.ZstdDictDecompress;
 import java.lang.ref.SoftReference;
+import java.util.Optional;
 
 /**
  * Reads one table of a segment. Thread-safe. Every byte is checked as it is read, since a file can
@@ -11,18 +12,27 @@ final class TableReader {
   /** A scan reads twice as much each time, up to this. */
   private static final int MOST_READ_AHEAD = 64 << 10;
 
+  private static final int LARGEST_KEPT = 8 << 10;
+
   private final Bytes bytes;
   private final TableHeader header;
   private final ZstdDictDecompress decompressor;
+  private final boolean trained;
 
   /** Loaded at the first read. Soft, so that more segments never need more heap. */
   private volatile SoftReference<TableIndex> loaded = new SoftReference<>(null);
 
+  /** Stages look keys up in ascending order, so the next is often in the same block. */
+  private volatile Recent recent = new Recent(0, null);
+
+  private record Recent(int number, Block start) {}
+
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
     this.header = header;
-    this.decompressor =
-        header.dictionary().length == 0 ? null : TextCodec.decompressor(header.dictionary());
+    byte[] dictionary = TextCodec.unpack(header.dictionary());
+    this.decompressor = dictionary.length == 0 ? null : new ZstdDictDecompress(dictionary);
+    this.trained = TextCodec.isTrained(dictionary);
   }
 
   byte[] get(long key) {
@@ -33,8 +43,7 @@ final class TableReader {
     if (!index.mayHold(key)) {
       return null;
     }
-    int number = index.find(key);
-    Block block = open(index, number, read(index, number, number), 0);
+    Block block = blockAt(index, index.find(key));
     while (block.next() && block.key() <= key) {
       if (block.key() == key) {
         return block.row();
@@ -56,6 +65,10 @@ final class TableReader {
     return (long) (header.bytes() * ((double) (to - from) / (header.index() - header.start())));
   }
 
+  Optional<byte[]> trainedDictionary() {
+    return trained ? Optional.of(header.dictionary()) : Optional.empty();
+  }
+
   void close() {
     if (decompressor != null) {
       decompressor.close();
@@ -74,6 +87,18 @@ final class TableReader {
       loaded = new SoftReference<>(index);
     }
     return index;
+  }
+
+  private Block blockAt(TableIndex index, int number) {
+    Recent last = recent;
+    if (last.number == number) {
+      return last.start.copy();
+    }
+    Block block = open(index, number, read(index, number, number), 0);
+    if (block.size() <= LARGEST_KEPT) {
+      recent = new Recent(number, block.copy());
+    }
+    return block;
   }
 
   private byte[] read(TableIndex index, int firstBlock, int lastBlock) {

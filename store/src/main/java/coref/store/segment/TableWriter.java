@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Writes one table of a segment: its blocks, then their index, then the filter. */
 final class TableWriter implements AutoCloseable {
@@ -19,6 +20,7 @@ final class TableWriter implements AutoCloseable {
   private final Output out;
   private final Table table;
   private final boolean compressed;
+  private final Optional<byte[]> borrowed;
   private final long start;
   private final LongArrayList keys = new LongArrayList();
   private final ByteWriter index = new ByteWriter();
@@ -33,7 +35,8 @@ final class TableWriter implements AutoCloseable {
   private ZstdCompressCtx compressor;
   private long last;
 
-  TableWriter(Output out, Table table, boolean compressed) {
+  TableWriter(Output out, Table table, boolean compressed, Optional<byte[]> borrowed) {
+    this.borrowed = borrowed;
     this.out = out;
     this.table = table;
     this.compressed = compressed;
@@ -95,16 +98,22 @@ final class TableWriter implements AutoCloseable {
     block.clear();
     waiting.add(new Sealed(bytes, last));
     waitingBytes += bytes.length;
-    if (!compressed || compressor != null || waitingBytes >= TextCodec.LARGE_BYTES) {
+    if (!compressed || compressor != null || isLarge()) {
       writeWaiting();
     }
+  }
+
+  private boolean isLarge() {
+    return waitingBytes
+        >= (borrowed.isPresent() ? TextCodec.WORTH_A_DICTIONARY : TextCodec.LARGE_BYTES);
   }
 
   private void writeWaiting() throws IOException {
     if (compressed && compressor == null) {
       dictionary =
-          TextCodec.dictionary(
-              waiting.stream().map(Sealed::bytes).toList(), waitingBytes >= TextCodec.LARGE_BYTES);
+          borrowed.isPresent() && isLarge()
+              ? borrowed.get()
+              : TextCodec.dictionary(waiting.stream().map(Sealed::bytes).toList(), isLarge());
       compressor = TextCodec.compressor(dictionary);
     }
     for (Sealed sealed : waiting) {

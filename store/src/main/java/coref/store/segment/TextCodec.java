@@ -17,11 +17,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  *
  * <p>Keys are hashes, so a table's first rows are a random sample of it. A large table trains its
  * dictionary on them. In a small one, where training would take longer than all the rest, they are
- * the dictionary: that costs little room, since those rows then compress to nothing.
+ * the dictionary: that costs little room, since those rows then compress to nothing. Training takes
+ * as long as compressing 10 MB, so a table borrows an earlier one's dictionary if it can.
  */
 final class TextCodec {
   /** A table is large from this many bytes on. */
   static final int LARGE_BYTES = 4 << 20;
+
+  /** From this size on, a trained dictionary saves more than it takes. */
+  static final int WORTH_A_DICTIONARY = 1 << 20;
 
   private static final int SAMPLE_BYTES = 1 << 20;
   private static final int DICTIONARY_BYTES = 64 << 10;
@@ -65,14 +69,16 @@ final class TextCodec {
   }
 
   static ZstdCompressCtx compressor(byte[] dictionary) {
-    return new ZstdCompressCtx()
-        .setLevel(LEVEL)
-        .setDictID(false)
-        .loadDict(Zstd.decompress(dictionary));
+    return new ZstdCompressCtx().setLevel(LEVEL).setDictID(false).loadDict(unpack(dictionary));
   }
 
-  static ZstdDictDecompress decompressor(byte[] dictionary) {
-    return new ZstdDictDecompress(Zstd.decompress(dictionary));
+  /** A dictionary as Zstandard takes it, from how it is stored. */
+  static byte[] unpack(byte[] stored) {
+    return stored.length == 0 ? stored : Zstd.decompress(stored);
+  }
+
+  static boolean isTrained(byte[] unpacked) {
+    return unpacked.length > 0 && unpacked[0] != 0;
   }
 
   static byte[] decompress(byte[] stored, int start, int end, ZstdDictDecompress dictionary) {

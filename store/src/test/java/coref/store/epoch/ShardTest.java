@@ -235,14 +235,15 @@ final class ShardTest {
   @Test
   void shardsThatFillAlikeMergeInDifferentEpochs() throws IOException {
     Set<Long> epochsOfFirstMerge = new HashSet<>();
-    Compactor.Limits limits = new Compactor.Limits(1, 1 << 30, 1, 0.9);
     for (int shard = 0; shard < 8; shard++) {
       Sharding sharding = new Sharding(8);
       List<Segment> stack = List.of();
       for (long epoch = 1, merged = 0; merged == 0; epoch++) {
         long first = sharding.firstKey(shard);
         long step = (sharding.lastKey(shard) - first) / 1000;
+        // Two large layers, whose merge falls due in the third epoch.
         int rows = epoch <= 2 ? 1000 : 50;
+        Compactor.Limits limits = new Compactor.Limits(1, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
         Stage fill =
             (own, mail, tally) ->
                 LongStream.range(0, rows)

@@ -145,6 +145,24 @@ final class SegmentTest {
   }
 
   @Test
+  void aTrainedDictionaryIsBorrowedAndARawOneIsNot() throws IOException {
+    SegmentReader small = SegmentReader.of(write(rows(5000, this::uniform)));
+    SegmentReader large = SegmentReader.of(write(rows(TextCodec.LARGE_BYTES / 30, this::uniform)));
+    NavigableMap<Long, byte[]> rows = rows(TextCodec.WORTH_A_DICTIONARY / 20, this::uniform);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, true);
+    writer.borrowDictionaries(large);
+    writer.borrowDictionaries(small);
+    writer.write(TEXT, cursor(rows));
+    writer.finish();
+
+    SegmentReader borrower = SegmentReader.of(out.toByteArray());
+    assertThat(borrower.trainedDictionary(TEXT.id()).orElseThrow())
+        .isEqualTo(large.trainedDictionary(TEXT.id()).orElseThrow());
+    rows.forEach((key, row) -> requireSame(borrower.get(TEXT.id(), key), row));
+  }
+
+  @Test
   void keysOutOfOrderAreRefused() {
     assertThatThrownBy(() -> write(rows(5, this::uniform).descendingMap()))
         .hasMessageContaining("ascending");
