@@ -108,17 +108,48 @@ final class Bag {
     return tallies[position];
   }
 
-  /** Zero if no mention holds the token. */
-  long tallyOf(int token) {
-    int position = find(token);
-    return position >= 0 ? tallies[position] : recent == null ? 0 : recent.tallyOf(token);
+  /**
+   * For each token of a tidy bag, its position here, or a negative number. The searches have no
+   * branch to mispredict, so the processor runs several at once.
+   */
+  int[] locate(Bag other) {
+    int[] positions = new int[other.size];
+    for (int i = 0; i < other.fields(); i++) {
+      int field = other.tokens[i];
+      positions[i] = Long.bitCount(fields & ((1L << field) - 1)) | ((int) (fields >> field & 1) - 1);
+    }
+    int[] sorted = tokens;
+    int first = fields();
+    if (first == size) {
+      Arrays.fill(positions, other.fields(), other.size, -1);
+      return positions;
+    }
+    for (int i = other.fields(); i < other.size; i++) {
+      int token = other.tokens[i];
+      int position = first;
+      for (int left = size - first; left > 1; left -= left >> 1) {
+        position += (left >> 1) & ((sorted[position + (left >> 1)] - token - 1) >> 31);
+      }
+      positions[i] = position | -(sorted[position] ^ token) >> 31;
+    }
+    return positions;
   }
 
-  /** Adds a tidy bag (sign 1), or takes it away (sign -1). */
-  void add(Bag other, int sign) {
+  /** The tally of a token that was {@linkplain #locate located}; zero if no mention holds it. */
+  long tallyOf(int token, int position) {
+    return position >= 0 ? tallies[position] : recent == null ? 0 : recent.search(token);
+  }
+
+  private long search(int token) {
+    int position = Arrays.binarySearch(tokens, 0, size, token);
+    return tallyOf(token, position);
+  }
+
+  /** Adds a bag that was {@linkplain #locate located} (sign 1), or takes it away (sign -1). */
+  void add(Bag other, int[] positions, int sign) {
     Bag absent = null;
     for (int i = 0; i < other.size; i++) {
-      int position = find(other.tokens[i]);
+      int position = positions[i];
       if (position >= 0) {
         unheld -= tallies[position] == 0 ? 1 : 0;
         tallies[position] += sign * other.tallies[i];
@@ -132,7 +163,7 @@ final class Bag {
       insert(absent);
     } else if (absent != null) {
       recent = recent == null ? new Bag(0) : recent;
-      recent.add(absent, sign);
+      recent.add(absent, recent.locate(absent), sign);
     }
     // At about the root of the size, shifting the recent tokens costs as much as taking them in.
     if (2 * unheld > size || (recent != null && (long) recent.size * recent.size > 16L * size)) {
@@ -164,18 +195,6 @@ final class Bag {
     }
     size += count;
     fields |= absent.fields;
-  }
-
-  /** The token's position, or -1. The binary search has no branch to mispredict. */
-  private int find(int token) {
-    if (Token.isField(token)) {
-      return (fields >> token & 1) == 0 ? -1 : Long.bitCount(fields & ((1L << token) - 1));
-    }
-    int position = fields();
-    for (int left = size - position; left > 1; left -= left >> 1) {
-      position += (left >> 1) & ((tokens[position + (left >> 1)] - token - 1) >> 31);
-    }
-    return position < size && tokens[position] == token ? position : -1;
   }
 
   /**

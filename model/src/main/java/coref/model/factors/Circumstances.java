@@ -123,13 +123,20 @@ public final class Circumstances {
     long sharedValues = 0;
     long sharedCommon = 0;
     Bag theirs = other.bag.tidy();
-    for (int i = 0; i < theirs.fields(); i++) {
-      sharedFields += overlap(theirs.tokenAt(i), theirs.tallyAt(i), sign);
-    }
-    for (int i = theirs.fields(); i < theirs.size(); i++) {
-      long overlap = overlap(theirs.tokenAt(i), theirs.tallyAt(i), sign);
-      sharedValues += overlap;
-      sharedCommon += Token.ifCommon(theirs.tokenAt(i), overlap);
+    int[] positions = bag.locate(theirs);
+    for (int i = 0; i < positions.length; i++) {
+      int token = theirs.tokenAt(i);
+      long tally = theirs.tallyAt(i);
+      long rest = bag.tallyOf(token, positions[i]) - (sign > 0 ? 0 : tally);
+      if (rest != 0) {
+        long overlap = mean(rest) + mean(tally) - mean(rest + tally);
+        if (Token.isField(token)) {
+          sharedFields += overlap;
+        } else {
+          sharedValues += overlap;
+          sharedCommon += Token.ifCommon(token, overlap);
+        }
+      }
     }
     long newMentions = mentions + sign * other.mentions;
     long newAmbiguity = ambiguity + sign * other.ambiguity;
@@ -144,16 +151,10 @@ public final class Circumstances {
       common = newCommon;
       rare = newRare;
       unshared = newUnshared;
-      bag.add(theirs, sign);
+      bag.add(theirs, positions, sign);
     }
     long spread = spread(newMentions, newAmbiguity, newTotal, newCommon, newRare);
     return newTotal - newCommon - newRare - newUnshared + spread;
-  }
-
-  /** By how much a token weighs less in a union than in its two parts, of which one is given. */
-  private long overlap(int token, long tally, int sign) {
-    long rest = bag.tallyOf(token) - (sign > 0 ? 0 : tally);
-    return rest == 0 ? 0 : mean(rest) + mean(tally) - mean(rest + tally);
   }
 
   /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
