@@ -15,7 +15,7 @@ public final class Model {
   private static final int MAGIC = 0x4c444d43;
 
   /** Raise it whenever the bytes, the features or the factors change. */
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   /** More rounds change little, and let relatives pass for noise. */
   private static final int ROUNDS = 4;
@@ -82,7 +82,7 @@ public final class Model {
 
   /** Reads what {@link Summary#writeTo} wrote under this model. */
   public Summary read(ByteReader in) {
-    return Summary.read(in, persons, companies);
+    return Summary.read(in, persons, companies, null);
   }
 
   /** A short name that changes whenever the bytes do. */

@@ -270,6 +270,23 @@ public final class Summary {
    * circumstances; the ties; the slots. Equal sets write equal bytes.
    */
   public void writeTo(ByteWriter out) {
+    writeTo(out, null);
+  }
+
+  /**
+   * Writes a subset in about a quarter of the bytes, by referring to this summary's values. This
+   * one must have been written since it last changed.
+   */
+  public void writePart(Summary part, ByteWriter out) {
+    part.writeTo(out, this);
+  }
+
+  /** Reads what {@link #writePart} wrote. This must not have changed since it was read itself. */
+  public Summary readPart(ByteReader in) {
+    return read(in, weights, weights, this);
+  }
+
+  private void writeTo(ByteWriter out, Summary whole) {
     out.varint(size);
     if (size == 0) {
       return;
@@ -279,29 +296,35 @@ public final class Summary {
       flags |= has(t) ? 2 << t : 0;
     }
     boolean tied = ties != null && !ties.isEmpty();
-    circumstances.writeTo(out.varint(flags | (tied ? TIED : 0)));
+    circumstances.writeTo(
+        out.varint(flags | (tied ? TIED : 0)), whole == null ? null : whole.circumstances);
     if (tied) {
       ties.writeTo(out);
     }
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
-        slots[t].writeTo(out, size == 1);
+        slots[t].writeTo(out, size == 1, whole == null ? null : whole.slots[t]);
       }
     }
   }
 
-  static Summary read(ByteReader in, Weights persons, Weights companies) {
+  static Summary read(ByteReader in, Weights persons, Weights companies, Summary whole) {
     long size = in.varint();
     if (size == 0) {
       return new Summary();
     }
     int flags = in.count();
     Weights weights = (flags & 1) == 1 ? persons : companies;
-    Summary summary = new Summary(weights, size, Circumstances.read(in, size));
+    Summary summary =
+        new Summary(
+            weights,
+            size,
+            Circumstances.read(in, size, whole == null ? null : whole.circumstances));
     summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
-        summary.slots[t] = Slot.read(in, weights.noise().get(t), size == 1);
+        summary.slots[t] =
+            Slot.read(in, weights.noise().get(t), size == 1, whole == null ? null : whole.slots[t]);
       }
     }
     summary.addUpScore();

@@ -97,6 +97,13 @@ class SummaryTest {
       assertThat(bytes(entity)).isEqualTo(bytes(anew));
       assertThat(entity.terms().values().stream().mapToLong(term -> term).sum())
           .isEqualTo(expected);
+      if (adding) {
+        ByteWriter within = new ByteWriter();
+        entity.writePart(part, within);
+        assertThat(within.size()).isLessThan(bytes(part).length);
+        assertThat(bytes(copy(entity).readPart(new ByteReader(within.toBytes()))))
+            .isEqualTo(bytes(part));
+      }
       entity = step % 5 == 0 ? copy(entity) : entity;
     }
   }

@@ -24,13 +24,14 @@ import java.util.List;
  * sealed    for each sub-entity: its number of pages, its fresh count, its keys and its summary
  * </pre>
  *
- * <p>The largest sub-entity's summary is left out, being the sum less the others, so a giant is not
- * stored twice. Whatever an earlier epoch wrote has been published since: nothing has to be
- * rewritten to stop being fresh.
+ * <p>If there is a sum, the parts' summaries refer to its values and do not repeat them. The
+ * largest sub-entity's summary is left out, being the sum less the others, so a giant is not stored
+ * twice. Whatever an earlier epoch wrote has been published since: nothing has to be rewritten to
+ * stop being fresh.
  */
 public final class StoredEntity {
   /** Fewer mentions than this are quickly added up. */
-  private static final int SUMMED_FROM = 4;
+  private static final int SUMMED_FROM = 3;
 
   private static final byte[] LEFT_OUT = new byte[0];
 
@@ -42,6 +43,7 @@ public final class StoredEntity {
   private final boolean published;
   private final byte[] sum;
   private final ByteReader rest;
+  private Summary summary;
   private List<Part> parts;
 
   /** The packed summaries of all the parts but the one that was left out. */
@@ -76,14 +78,26 @@ public final class StoredEntity {
     ByteWriter out = new ByteWriter();
     new Members(handles, pages).writeTo(out);
     out.varint(epoch << 1 | (published ? 1 : 0));
-    out.bytes(sealed.isEmpty() && parts.size() < SUMMED_FROM ? LEFT_OUT : Part.pack(sum));
+    boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
+    out.bytes(summed ? Part.pack(sum) : LEFT_OUT);
+    ByteWriter packed = new ByteWriter();
     for (Part part : mentions) {
-      out.varint(part.fresh()).bytes(part.packed());
+      out.varint(part.fresh());
+      if (summed) {
+        sum.writePart(part.summary(), packed.clear());
+        out.bytes(packed);
+      } else {
+        out.bytes(part.packed());
+      }
     }
     Part largest = sealed.stream().max(Comparator.comparingLong(Part::size)).orElse(null);
     for (Part part : sealed) {
-      out.varint(part.pages().size()).varint(part.fresh()).longs(part.keys());
-      out.bytes(part == largest ? LEFT_OUT : part.packed());
+      out.varint(part.pages().size()).varint(part.fresh()).keys(part.keys());
+      packed.clear();
+      if (part != largest) {
+        sum.writePart(part.summary(), packed);
+      }
+      out.bytes(packed);
     }
     return out.toBytes();
   }
@@ -114,22 +128,22 @@ public final class StoredEntity {
 
   /** The summary of all its mentions, for reading only. */
   public Summary summary() {
-    return sum.length == 0 ? whole().summary() : unpack(sum);
+    if (summary == null) {
+      summary = sum.length == 0 ? whole().summary() : unpack(sum);
+    }
+    return summary;
   }
 
   /** The summary of all its mentions, which the caller may change. */
   public Summary ownSum() {
-    if (sum.length > 0) {
-      return unpack(sum);
-    }
     Summary own = model.empty();
-    parts().forEach(part -> own.add(part.summary()));
+    own.add(summary());
     return own;
   }
 
   /** Its parts, with a sum of the caller's own. */
   public Whole whole() {
-    return sum.length == 0 ? Whole.of(parts(), model) : new Whole(parts(), unpack(sum), false);
+    return sum.length == 0 ? Whole.of(parts(), model) : new Whole(parts(), ownSum(), false);
   }
 
   public List<Part> parts() {
@@ -149,19 +163,26 @@ public final class StoredEntity {
 
   private Part readPart(long handle, List<Page> pages) {
     long fresh = rest.varint() * (current ? 1 : 0);
-    long[] keys = handle == Ids.NONE ? rest.longs() : null;
+    long[] keys = handle == Ids.NONE ? rest.keys() : null;
     byte[] packed = rest.bytes();
     if (packed.length == 0) {
       return new Part(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
     }
+    if (sum.length == 0) {
+      return new Part(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
+    }
     others.add(packed);
-    return new Part(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
+    return new Part(id, handle, pages, fresh, keys, null, () -> unpackPart(packed));
   }
 
   private Summary sumLessTheOthers() {
-    Summary largest = unpack(sum);
-    others.forEach(packed -> largest.remove(unpack(packed)));
+    Summary largest = ownSum();
+    others.forEach(packed -> largest.remove(unpackPart(packed)));
     return largest;
+  }
+
+  private Summary unpackPart(byte[] packed) {
+    return summary().readPart(new ByteReader(packed));
   }
 
   private Summary unpack(byte[] packed) {

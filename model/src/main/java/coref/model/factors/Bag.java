@@ -116,7 +116,8 @@ final class Bag {
     int[] positions = new int[other.size];
     for (int i = 0; i < other.fields(); i++) {
       int field = other.tokens[i];
-      positions[i] = Long.bitCount(fields & ((1L << field) - 1)) | ((int) (fields >> field & 1) - 1);
+      positions[i] =
+          Long.bitCount(fields & ((1L << field) - 1)) | ((int) (fields >> field & 1) - 1);
     }
     int[] sorted = tokens;
     int first = fields();
@@ -218,6 +219,41 @@ final class Bag {
       out.fixed(
           (count(tallies[i]) - 1) << sumBits | sum(tallies[i]), (sumBits + countBits + 7) / 8);
     }
+  }
+
+  /**
+   * Writes a part of a whole that has just been written: how many tokens, and each as the step from
+   * one position in the whole to the next. Its lowest bit is set if the tally is the whole's mean,
+   * as most are; otherwise the tally follows.
+   */
+  void writeTo(ByteWriter out, boolean single, Bag whole) {
+    int[] positions = whole.locate(tidy());
+    out.varint(size);
+    for (int i = 0, last = 0; i < size; last = positions[i++]) {
+      boolean usual = tallies[i] == whole.meanAt(positions[i]);
+      out.varint((positions[i] - last) << 1 | (usual ? 1 : 0));
+      if (!usual) {
+        (single ? out : out.varint(count(tallies[i]))).varint(sum(tallies[i]));
+      }
+    }
+  }
+
+  static Bag read(ByteReader in, boolean single, Bag whole) {
+    Bag bag = new Bag(in.items());
+    for (int position = 0; bag.size < bag.tokens.length; ) {
+      int step = in.count();
+      position += step >> 1;
+      long tally =
+          step % 2 == 1 ? whole.meanAt(position) : tally(single ? 1 : in.varint(), in.varint());
+      bag.append(whole.tokens[position], tally);
+    }
+    return bag;
+  }
+
+  /** The tally of one mention that gives a token its mean weight. */
+  private long meanAt(int position) {
+    long count = count(tallies[position]);
+    return tally(1, (long) ((double) sum(tallies[position]) / count + 0.5));
   }
 
   static Bag read(ByteReader in) {

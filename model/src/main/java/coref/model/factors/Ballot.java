@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
@@ -115,10 +114,15 @@ final class Ballot {
       from = distinct;
       append(value, 0, Link.NONE);
     }
-    long count = counts[from];
-    int link = links[from];
-    set(from, values[position], counts[position], links[position]);
-    set(position, value, count, link);
+    swap(from, position);
+  }
+
+  private void swap(int one, int other) {
+    Value value = values[one];
+    long count = counts[one];
+    int link = links[one];
+    set(one, values[other], counts[other], links[other]);
+    set(other, value, count, link);
   }
 
   void forget(Value value) {
@@ -137,36 +141,48 @@ final class Ballot {
     }
   }
 
-  /** All values by rank. Links are written too, so that reading compares nothing. */
-  void writeTo(ByteWriter out) {
-    int[] order = new int[distinct];
-    Arrays.setAll(order, i -> i);
-    IntArrays.quickSort(
-        order,
+  /**
+   * All values by rank, which is their order here too from now on. Links are written as well, so
+   * that reading compares nothing.
+   *
+   * @param whole see {@link Slot#writeTo}
+   */
+  void writeTo(ByteWriter out, Slot whole) {
+    it.unimi.dsi.fastutil.Arrays.quickSort(
         leaders,
         distinct,
-        (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]));
+        (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]),
+        this::swap);
+    findContenders();
     out.varint(distinct);
-    for (int i : order) {
-      values[i].writeTo(out);
+    for (int i = 0; i < distinct; i++) {
+      Slot.writeValue(values[i], out, whole);
       out.varint(counts[i]).varint((links[i] + 1) & Link.NONE);
     }
   }
 
-  static Ballot read(ByteReader in) {
+  static Ballot read(ByteReader in, Slot whole) {
     int distinct = in.items();
     Ballot ballot = new Ballot(distinct);
     long total = 0;
     for (int i = 0; i < distinct; i++) {
-      ballot.append(Value.read(in), in.varint(), (in.count() - 1) & Link.NONE);
+      ballot.append(Slot.readValue(in, whole), in.varint(), (in.count() - 1) & Link.NONE);
       total += ballot.counts[i];
     }
     long needed = needed(total);
-    ballot.bar = needed / 2;
-    for (int i = 0; i < distinct; i++) {
-      ballot.contenders = ballot.counts[i] > ballot.bar ? i + 1 : ballot.contenders;
-      ballot.leaders += i < MOST_LEADERS && ballot.counts[i] > needed ? 1 : 0;
+    while (ballot.leaders < Math.min(MOST_LEADERS, distinct)
+        && ballot.counts[ballot.leaders] > needed) {
+      ballot.leaders++;
     }
+    ballot.bar = needed / 2;
+    ballot.findContenders();
     return ballot;
+  }
+
+  private void findContenders() {
+    contenders = distinct;
+    while (contenders > 0 && counts[contenders - 1] <= bar) {
+      contenders--;
+    }
   }
 }

@@ -181,12 +181,18 @@ public final class Circumstances {
     return tokens;
   }
 
-  public void writeTo(ByteWriter out) {
-    bag.writeTo(out);
+  /** With a whole that is not null, writes less by referring to that: see {@link Bag}. */
+  public void writeTo(ByteWriter out, Circumstances whole) {
+    if (whole == null) {
+      bag.writeTo(out);
+    } else {
+      bag.writeTo(out, mentions == 1, whole.bag);
+    }
     out.varint(ambiguity);
   }
 
-  public static Circumstances read(ByteReader in, long mentions) {
-    return new Circumstances(Bag.read(in), mentions, in.varint());
+  public static Circumstances read(ByteReader in, long mentions, Circumstances whole) {
+    Bag bag = whole == null ? Bag.read(in) : Bag.read(in, mentions == 1, whole.bag);
+    return new Circumstances(bag, mentions, in.varint());
   }
 }

@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -204,25 +205,42 @@ public final class Slot {
     return terms;
   }
 
-  /** Equal slots write equal bytes: a count and the only value, or 0 and the ballot. */
-  public void writeTo(ByteWriter out, boolean single) {
+  /**
+   * Equal slots write equal bytes: a count and the only value, or 0 and the ballot.
+   *
+   * @param whole null, or a slot that has all these values and has just been written. Then each is
+   *     written as its position there
+   */
+  public void writeTo(ByteWriter out, boolean single, Slot whole) {
     if (ballot != null) {
-      ballot.writeTo(out.varint(0));
+      ballot.writeTo(out.varint(0), whole);
     } else {
-      leader.writeTo(single ? out : out.varint(mentions));
+      writeValue(leader, single ? out : out.varint(mentions), whole);
     }
   }
 
-  public static Slot read(ByteReader in, Noise noise, boolean single) {
+  static void writeValue(Value value, ByteWriter out, Slot whole) {
+    if (whole == null) {
+      value.writeTo(out);
+    } else if (whole.ballot != null) {
+      out.varint(Objects.checkIndex(whole.find(value), whole.distinct()));
+    }
+  }
+
+  static Value readValue(ByteReader in, Slot whole) {
+    return whole == null ? Value.read(in) : whole.value(whole.ballot == null ? 0 : in.count());
+  }
+
+  public static Slot read(ByteReader in, Noise noise, boolean single, Slot whole) {
     if (single) {
-      return new Slot(noise, Value.read(in));
+      return new Slot(noise, readValue(in, whole));
     }
     Slot slot = new Slot(noise);
     long agreeing = in.varint();
     if (agreeing > 0) {
-      slot.agree(Value.read(in), agreeing);
+      slot.agree(readValue(in, whole), agreeing);
     } else {
-      slot.addUp(Ballot.read(in));
+      slot.addUp(Ballot.read(in, whole));
     }
     return slot;
   }
