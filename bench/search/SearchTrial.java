@@ -1,0 +1,234 @@
+import coref.corpus.Corpus;
+import coref.corpus.CorpusFolder;
+import coref.corpus.evaluation.DayEvaluation;
+import coref.inference.batch.FileSource;
+import coref.inference.batch.Resolver;
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rounds.Counts;
+import coref.inference.rounds.Settings;
+import coref.inference.rounds.Source;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Table;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** See the script beside this file. */
+public final class SearchTrial {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final Source NOTHING = (part, parts, consumer) -> {};
+
+  private final Resolver resolver;
+  private final Corpus corpus;
+  private final int shards;
+  private final Map<String, Double> sums = new ConcurrentSkipListMap<>();
+  private AtomicLongArray nanosByShard;
+  private Map<String, Long> reported = Map.of();
+
+  private SearchTrial(Resolver resolver, Corpus corpus, int shards) {
+    this.resolver = resolver;
+    this.corpus = corpus;
+    this.shards = shards;
+    this.nanosByShard = new AtomicLongArray(shards);
+    resolver.intercept(this::metered);
+  }
+
+  public static void main(String[] args) {
+    Path folder = Path.of(args[0]);
+    boolean unsplit = args[3].equals("0");
+    int days = unsplit ? 0 : Integer.parseInt(args[1]);
+    int epochs = Integer.parseInt(args[2]);
+    int shards = Math.max(1, Integer.parseInt(args[3]));
+    Settings standard = Settings.STANDARD;
+    Settings settings =
+        unsplit ? new Settings(0, standard.tactics(), Settings.Placement.RANDOM, 0, 1, 0) : standard;
+    Corpus corpus = CorpusFolder.read(folder);
+    try (Resolver resolver = new Resolver(shards, 4, settings, null)) {
+      SearchTrial trial = new SearchTrial(resolver, corpus, shards);
+      Source base = day(folder, 0);
+      for (int epoch = 0; epoch < epochs; epoch++) {
+        resolver.resolve(base.share(epoch, epochs));
+      }
+      trial.report("the base", corpus.size(0));
+      for (int day = 1; day <= days; day++) {
+        resolver.resolve(day(folder, day));
+      }
+      trial.report("the days", days * corpus.size(1));
+      trial.quality(Math.max(1, days));
+      trial.misses();
+      if (days > 0) {
+        resolver.advance(NOTHING, true);
+        resolver.resolve(NOTHING);
+        trial.report("a refit", resolver.resolution().mentions());
+      }
+    }
+  }
+
+  private static Source day(Path folder, int day) {
+    return new FileSource(List.of(CorpusFolder.file(folder, day)));
+  }
+
+  private Stage metered(Stage stage) {
+    return (shard, mail, tally) -> {
+      Counted counted = new Counted(shard, new HashMap<>());
+      long start = THREADS.getCurrentThreadCpuTime();
+      stage.run(counted, mail, tally);
+      long nanos = THREADS.getCurrentThreadCpuTime() - start;
+      nanosByShard.addAndGet(shard.index(), nanos);
+      sums.merge("us in " + stage.name(), nanos / 1e3, Double::sum);
+      counted.counts.forEach(
+          (table, counts) -> {
+            sums.merge("rows read in " + table, (double) counts[0], Double::sum);
+            sums.merge("rows written in " + table, (double) counts[1], Double::sum);
+          });
+    };
+  }
+
+  private void report(String what, long mentions) {
+    if (mentions == 0) {
+      return;
+    }
+    long[] nanos = new long[shards];
+    Arrays.setAll(nanos, nanosByShard::get);
+    Arrays.sort(nanos);
+    for (String count : List.of(Counts.PROPOSALS, Counts.OFFERS, Counts.MOVED_MENTIONS)) {
+      sums.put(count, (double) resolver.totals().get(count) - reported.getOrDefault(count, 0L));
+    }
+    System.out.printf(
+        "%s: %.0f us a mention; the busiest shard did %.2f times the median's work%n",
+        what,
+        Arrays.stream(nanos).sum() / 1e3 / mentions,
+        (double) nanos[shards - 1] / nanos[shards / 2]);
+    sums.forEach(
+        (name, sum) -> {
+          if (sum / mentions >= 0.05) {
+            System.out.printf("%10.2f %s%n", sum / mentions, name);
+          }
+        });
+    sums.clear();
+    nanosByShard = new AtomicLongArray(shards);
+    reported = new HashMap<>(resolver.totals().sums());
+  }
+
+  private void quality(int days) {
+    DayEvaluation evaluation = new DayEvaluation(corpus, 1, days);
+    resolver.forEachAssignment((mention, entity) -> evaluation.add(mention, Ids.format(entity)));
+    evaluation
+        .scores()
+        .forEach((slice, scores) -> System.out.printf("%-9s %s%n", slice.label(), scores.bCubed()));
+  }
+
+  /** An entity, and how many of its mentions are of the true entity that most of them are of. */
+  private record Piece(long entity, int mentions) {}
+
+  /** Asks of each true entity in pieces whether the model would merge them with the largest. */
+  private void misses() {
+    Map<Long, List<Piece>> pieces = new HashMap<>();
+    Long2IntOpenHashMap holders = new Long2IntOpenHashMap();
+    resolver.forEachEntity(
+        (handles, entity) -> {
+          Map<Long, Integer> truths = new HashMap<>();
+          for (long handle : handles) {
+            String id = resolver.at(handle).mention(handle).id();
+            truths.merge(corpus.truth(id).entity(), 1, Integer::sum);
+          }
+          var most = Collections.max(truths.entrySet(), Map.Entry.comparingByValue());
+          pieces
+              .computeIfAbsent(most.getKey(), truth -> new ArrayList<>())
+              .add(new Piece(entity, most.getValue()));
+          Arrays.stream(Part.keysOf(load(entity).parts())).forEach(key -> holders.addTo(key, 1));
+        });
+    Map<String, Double> lost = new TreeMap<>();
+    for (List<Piece> all : pieces.values()) {
+      all.sort(Comparator.comparingInt(Piece::mentions).reversed());
+      double share = (double) all.get(0).mentions / all.stream().mapToInt(Piece::mentions).sum();
+      for (Piece piece : all.subList(1, all.size())) {
+        String cause = cause(load(all.get(0).entity), load(piece.entity), holders);
+        lost.merge(cause, 2 * share * piece.mentions, Double::sum);
+      }
+    }
+    long mentions = resolver.resolution().mentions();
+    lost.forEach((cause, sum) -> System.out.printf("recall lost %.4f: %s%n", sum / mentions, cause));
+  }
+
+  private static String cause(StoredEntity largest, StoredEntity piece, Long2IntOpenHashMap holders) {
+    if (largest.summary().gain(piece.summary()) <= 0) {
+      return "the model keeps them apart";
+    }
+    int rarest =
+        Arrays.stream(Part.keysOf(piece.parts()))
+            .filter(new LongOpenHashSet(Part.keysOf(largest.parts()))::contains)
+            .mapToInt(holders::get)
+            .min()
+            .orElse(0);
+    return rarest == 0 ? "no shared key" : rarest <= 24 ? "a rare key" : "only crowded keys";
+  }
+
+  private StoredEntity load(long entity) {
+    Lookup home = resolver.at(entity);
+    byte[] row = home.rows().get(home.tables().entities(), entity);
+    return new StoredEntity(entity, row, resolver.model(), 0);
+  }
+
+  /** Counts the rows read and written in each table. */
+  private record Counted(Shard shard, Map<String, long[]> counts) implements Shard {
+    private long[] of(Table table) {
+      return counts.computeIfAbsent(table.name(), name -> new long[2]);
+    }
+
+    @Override
+    public byte[] get(Table table, long key) {
+      of(table)[0]++;
+      return shard.get(table, key);
+    }
+
+    @Override
+    public void put(Table table, long key, byte[] row) {
+      of(table)[1]++;
+      shard.put(table, key, row);
+    }
+
+    @Override
+    public void delete(Table table, long key) {
+      of(table)[1]++;
+      shard.delete(table, key);
+    }
+
+    @Override
+    public void scan(Table table, long first, long last, Visitor visitor) {
+      shard.scan(table, first, last, visitor);
+    }
+
+    @Override
+    public void clear(Table table) {
+      shard.clear(table);
+    }
+
+    @Override
+    public int index() {
+      return shard.index();
+    }
+
+    @Override
+    public Sharding sharding() {
+      return shard.sharding();
+    }
+  }
+}
