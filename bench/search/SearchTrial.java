@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** See the script beside this file. */
@@ -39,21 +41,22 @@ public final class SearchTrial {
   private final Corpus corpus;
   private final int shards;
   private final Map<String, Double> sums = new ConcurrentSkipListMap<>();
-  private AtomicLongArray nanosByShard;
+  private final AtomicLong nanos = new AtomicLong();
+  private AtomicLongArray scoredByShard;
   private Map<String, Long> reported = Map.of();
 
   private SearchTrial(Resolver resolver, Corpus corpus, int shards) {
     this.resolver = resolver;
     this.corpus = corpus;
     this.shards = shards;
-    this.nanosByShard = new AtomicLongArray(shards);
+    this.scoredByShard = new AtomicLongArray(shards);
     resolver.intercept(this::metered);
   }
 
   public static void main(String[] args) {
     Path folder = Path.of(args[0]);
     boolean unsplit = args[3].equals("0");
-    int days = unsplit ? 0 : Integer.parseInt(args[1]);
+    int days = Integer.parseInt(args[1]);
     int epochs = Integer.parseInt(args[2]);
     int shards = Math.max(1, Integer.parseInt(args[3]));
     Settings standard = Settings.STANDARD;
@@ -62,18 +65,19 @@ public final class SearchTrial {
     Corpus corpus = CorpusFolder.read(folder);
     try (Resolver resolver = new Resolver(shards, 4, settings, null)) {
       SearchTrial trial = new SearchTrial(resolver, corpus, shards);
-      Source base = day(folder, 0);
+      // One sampler cannot take up days, so it is given them with the base.
+      Source base = days(folder, 0, unsplit ? days : 0);
       for (int epoch = 0; epoch < epochs; epoch++) {
         resolver.resolve(base.share(epoch, epochs));
       }
       trial.report("the base", corpus.size(0));
-      for (int day = 1; day <= days; day++) {
-        resolver.resolve(day(folder, day));
+      for (int day = 1; day <= days && !unsplit; day++) {
+        resolver.resolve(days(folder, day, day));
       }
-      trial.report("the days", days * corpus.size(1));
-      trial.quality(Math.max(1, days));
+      trial.report("the days", unsplit ? 0 : days * corpus.size(1));
+      trial.quality(days);
       trial.misses();
-      if (days > 0) {
+      if (!unsplit) {
         resolver.advance(NOTHING, true);
         resolver.resolve(NOTHING);
         trial.report("a refit", resolver.resolution().mentions());
@@ -81,8 +85,9 @@ public final class SearchTrial {
     }
   }
 
-  private static Source day(Path folder, int day) {
-    return new FileSource(List.of(CorpusFolder.file(folder, day)));
+  private static Source days(Path folder, int first, int last) {
+    return new FileSource(
+        IntStream.rangeClosed(first, last).mapToObj(day -> CorpusFolder.file(folder, day)).toList());
   }
 
   private Stage metered(Stage stage) {
@@ -90,9 +95,10 @@ public final class SearchTrial {
       Counted counted = new Counted(shard, new HashMap<>());
       long start = THREADS.getCurrentThreadCpuTime();
       stage.run(counted, mail, tally);
-      long nanos = THREADS.getCurrentThreadCpuTime() - start;
-      nanosByShard.addAndGet(shard.index(), nanos);
-      sums.merge("us in " + stage.name(), nanos / 1e3, Double::sum);
+      long took = THREADS.getCurrentThreadCpuTime() - start;
+      scoredByShard.addAndGet(shard.index(), tally.get(Counts.PROPOSALS));
+      nanos.addAndGet(took);
+      sums.merge("us in " + stage.name(), took / 1e3, Double::sum);
       counted.counts.forEach(
           (table, counts) -> {
             sums.merge("rows read in " + table, (double) counts[0], Double::sum);
@@ -105,17 +111,17 @@ public final class SearchTrial {
     if (mentions == 0) {
       return;
     }
-    long[] nanos = new long[shards];
-    Arrays.setAll(nanos, nanosByShard::get);
-    Arrays.sort(nanos);
+    long[] scored = new long[shards];
+    Arrays.setAll(scored, scoredByShard::get);
+    Arrays.sort(scored);
     for (String count : List.of(Counts.PROPOSALS, Counts.OFFERS, Counts.MOVED_MENTIONS)) {
       sums.put(count, (double) resolver.totals().get(count) - reported.getOrDefault(count, 0L));
     }
     System.out.printf(
-        "%s: %.0f us a mention; the busiest shard did %.2f times the median's work%n",
+        "%s: %.0f us a mention; the busiest shard scored %.2f times the median's proposals%n",
         what,
-        Arrays.stream(nanos).sum() / 1e3 / mentions,
-        (double) nanos[shards - 1] / nanos[shards / 2]);
+        nanos.getAndSet(0) / 1e3 / mentions,
+        (double) scored[shards - 1] / scored[shards / 2]);
     sums.forEach(
         (name, sum) -> {
           if (sum / mentions >= 0.05) {
@@ -123,7 +129,7 @@ public final class SearchTrial {
           }
         });
     sums.clear();
-    nanosByShard = new AtomicLongArray(shards);
+    scoredByShard = new AtomicLongArray(shards);
     reported = new HashMap<>(resolver.totals().sums());
   }
 

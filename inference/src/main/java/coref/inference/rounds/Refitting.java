@@ -20,19 +20,25 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Refitting {
   /**
-   * The growth since the fit that calls for another, at the next pause in ingest. A refit costs
-   * most of what resolving the corpus again would, and a model that is 16 times too small loses
-   * 0.002 of F1.
+   * The growth since the fit that calls for another, at the next lull in ingest. A refit costs most
+   * of what resolving the corpus again would, and a model that is 16 times too small loses 0.002 of
+   * F1.
    */
   private static final int GROWTH = 8;
 
-  /** With this much, it does not wait for a pause. */
+  /** With this much, it does not wait for a lull. */
   private static final int GROWTH_WHILE_BUSY = 32;
 
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
 
   private static final long TINY = 10_000;
+
+  /** An epoch that adds no more than this share of the corpus is no part of a load. */
+  private static final double LULL = 0.01;
+
+  private static final int QUIET_EPOCHS = 2;
+  private static final Refit FITTING = new Refit(Phase.FITTING, null, null, 0);
 
   private final Models models;
   private final Settings settings;
@@ -118,17 +124,20 @@ final class Refitting {
     }
     boolean justFitted = !state.model.equals(previous.model());
     boolean urgent = (requested && !justFitted) || size.hasGrown(GROWTH_WHILE_BUSY, state.model);
-    if ((state.refit == null && isOutgrown(state.model, previous, size))
-        || (urgent && !state.is(Phase.RESCORING))) {
-      state = state.with(new Refit(Phase.FITTING, null, null, 0));
+    long added = size.mentions - previous.mentions();
+    if (urgent && !state.is(Phase.RESCORING)) {
+      state = state.with(FITTING);
+    } else if (state.is(Phase.DUE)
+        || (state.refit == null && isOutgrown(state.model, previous, size))) {
+      state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
-    if (state.is(Phase.FITTING) && !models.hasRoomForRefit()) {
+    if ((state.is(Phase.DUE) || state.is(Phase.FITTING)) && !models.hasRoomForRefit()) {
       // One that filled the disks could neither end nor let any other epoch be published.
       fitting = null;
       return state.with(null);
     }
     if (state.is(Phase.FITTING)) {
-      state = fit(workers, state, size, urgent, size.mentions == previous.mentions());
+      state = fit(workers, state, size, added == 0);
     }
     return state.is(Phase.RESCORING) ? rescore(workers, state, previous.epoch() + 1, true) : state;
   }
@@ -140,13 +149,22 @@ final class Refitting {
     return size.hasGrown(growth, model);
   }
 
-  private State fit(Workers workers, State state, Size size, boolean urgent, boolean paused) {
-    if (fitting == null && (urgent || paused)) {
+  /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
+  private static Refit awaitLull(Refit due, boolean quiet) {
+    Slice lull = new Slice(0, QUIET_EPOCHS);
+    if (quiet) {
+      lull = (due == null ? lull : due.slice()).next();
+    }
+    return lull == null ? FITTING : new Refit(Phase.DUE, null, lull, 0);
+  }
+
+  private State fit(Workers workers, State state, Size size, boolean idle) {
+    if (fitting == null) {
       Sample sample = Fitting.survey(workers);
       surveyed = size;
       fitting = CompletableFuture.supplyAsync(() -> Fitting.fit(sample));
     }
-    if (fitting == null || !(paused || fitting.isDone())) {
+    if (!idle && !fitting.isDone()) {
       return state;
     }
     CompletableFuture<Model> fitted = fitting;

@@ -47,13 +47,15 @@ public record Resolution(
    * How far a refit has come.
    *
    * @param model the new model, while rescoring
-   * @param slice the next to rescore or to review
+   * @param slice the next to rescore or to review; while due, the quiet epochs so far
    * @param score of what has been rescored
    */
   public record Refit(Phase phase, Fitted model, Slice slice, long score) implements Serializable {}
 
   /** The steps of a refit, in order. The old model is in use until the rescoring is complete. */
   public enum Phase {
+    /** Waiting for a lull in ingest. */
+    DUE,
     FITTING,
     RESCORING,
     REVIEWING

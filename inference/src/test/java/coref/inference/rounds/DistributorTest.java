@@ -3,6 +3,7 @@ package coref.inference.rounds;
 import static coref.inference.People.MODEL;
 import static coref.inference.People.source;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import coref.inference.People;
 import coref.inference.batch.Resolver;
@@ -31,8 +32,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DistributorTest {
   private final long seed = People.seed();
@@ -90,15 +93,47 @@ final class DistributorTest {
     Distributor distributor =
         new Distributor(new Cramped(new MemoryModels()), Settings.STANDARD, null);
     try (LocalWorkers workers = new LocalWorkers(2, 2)) {
-      Source base = send(people.mentions("base", 11_000, 2500));
-      Resolution first =
-          distributor.advance(new Pipeline(workers), Resolution.EMPTY, base, false).resolution();
-      workers.endEpoch();
-      Resolution next =
-          distributor.advance(new Pipeline(workers), first, source(List.of()), true).resolution();
+      List<Mention> base = people.mentions("base", 11_000, 2500);
+      Resolution first = advance(distributor, workers, Resolution.EMPTY, base, false);
+      Resolution next = advance(distributor, workers, first, List.of(), true);
       assertThat(next.model()).isEqualTo(first.model());
       assertThat(next.settled()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(value = 300, threadMode = SEPARATE_THREAD)
+  void aRefitEndsUnderSteadyIngestThoughItsDistributorIsReplaced(boolean requested) {
+    Models models = new MemoryModels();
+    Distributor distributor = new Distributor(models, Settings.STANDARD, null);
+    try (LocalWorkers workers = new LocalWorkers(2, 2)) {
+      Resolution now = Resolution.EMPTY;
+      // The corpus doubles, though in no one epoch, unless the refit is asked for.
+      for (int size : requested ? new int[] {11_000, 1} : new int[] {7000, 6000, 2000}) {
+        now =
+            advance(distributor, workers, now, people.mentions(size + "-", size, 2500), size == 1);
+      }
+      assertThat(now.settled()).isFalse();
+      Distributor successor = new Distributor(models, Settings.STANDARD, null);
+      while (!now.settled()) {
+        now = advance(successor, workers, now, people.mentions(now.epoch() + "+", 1, 2500), false);
+      }
+      assertThat(now.model().corpusSize()).isGreaterThan(11_000);
+    }
+  }
+
+  private Resolution advance(
+      Distributor distributor,
+      LocalWorkers workers,
+      Resolution from,
+      List<Mention> sent,
+      boolean refit) {
+    Pipeline pipeline = new Pipeline(workers);
+    Resolution next = distributor.advance(pipeline, from, send(sent), refit).resolution();
+    pipeline.flush();
+    workers.endEpoch();
+    return next;
   }
 
   @Test
