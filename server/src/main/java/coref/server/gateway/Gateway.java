@@ -91,7 +91,11 @@ public final class Gateway implements AutoCloseable {
               return vertx
                   .createHttpServer(options(listener))
                   .connectionHandler(connections::opened)
-                  .requestHandler(router::handle)
+                  .requestHandler(
+                      request -> {
+                        loop.heard();
+                        router.handle(request);
+                      })
                   .invalidRequestHandler(router::handleMalformed)
                   .listen(listener.port(), listener.host());
             });
@@ -103,6 +107,8 @@ public final class Gateway implements AutoCloseable {
     HttpServerOptions options =
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
             .setMaxInitialLineLength(MAX_URL_BYTES)
             .setMaxChunkSize(64 << 10)
             .setIdleTimeoutUnit(MILLISECONDS)

@@ -1,23 +1,39 @@
 package coref.server.shards;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.server.EventLoop;
 import coref.server.Gatherer;
 import coref.server.Pool;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Takes reads from the event loop to a pool, and their replies back, in groups. A read takes less
  * time than waking a thread does, and replies that come back together leave in one write.
+ *
+ * <p>The loop waits a moment for each group, so that its replies leave in the same beat. It does
+ * not read by itself, since it would then stand still with the disk.
  */
 final class Convoys {
   /** Larger groups would save little, and leave the pool's other threads idle. */
   private static final int MOST_READS = 32;
 
+  private static final long PATIENCE_MILLIS = 4;
+
   private final EventLoop loop;
   private final Pool pool;
   private final Gatherer<Read> waiting;
+
+  /**
+   * How many groups the loop has stopped waiting for. It waits for no other until they are back.
+   */
+  private int late;
 
   private static final class Read {
     final Callable<byte[]> work;
@@ -60,18 +76,33 @@ final class Convoys {
   }
 
   private void divide(List<Read> reads) {
+    Map<List<Read>, CompletableFuture<Void>> sent = new IdentityHashMap<>();
     for (int first = 0; first < reads.size(); first += MOST_READS) {
-      send(reads.subList(first, Math.min(reads.size(), first + MOST_READS)));
+      List<Read> convoy = reads.subList(first, Math.min(reads.size(), first + MOST_READS));
+      sent.put(
+          convoy,
+          pool.call(
+              () -> {
+                convoy.forEach(Read::run);
+                return null;
+              }));
     }
+    sent.forEach(this::await);
   }
 
-  private void send(List<Read> convoy) {
-    var unused =
-        pool.call(
-                () -> {
-                  convoy.forEach(Read::run);
-                  return convoy;
-                })
-            .whenCompleteAsync((done, refusal) -> convoy.forEach(read -> read.end(refusal)), loop);
+  private void await(List<Read> convoy, CompletableFuture<Void> done) {
+    try {
+      done.get(late == 0 ? PATIENCE_MILLIS : 0, MILLISECONDS);
+      convoy.forEach(read -> read.end(null));
+    } catch (ExecutionException | TimeoutException | InterruptedException notBack) {
+      late++;
+      var unused =
+          done.whenCompleteAsync(
+              (nothing, refusal) -> {
+                late--;
+                convoy.forEach(read -> read.end(refusal));
+              },
+              loop);
+    }
   }
 }

@@ -25,24 +25,17 @@ import java.util.concurrent.CompletionException;
  */
 public final class HedgedReads {
   /**
-   * @param eager when the next copy is asked, as long as few reads need that
-   * @param hedge when it is asked in any case
+   * @param hedge when the next copy is asked
    * @param deadline when the read is given up, once every copy has been asked
    */
-  public record Patience(Duration eager, Duration hedge, Duration deadline) {
+  public record Patience(Duration hedge, Duration deadline) {
     public static final Patience QUERY =
-        new Patience(Duration.ofMillis(8), Duration.ofMillis(40), Duration.ofMillis(2_500));
+        new Patience(Duration.ofMillis(40), Duration.ofMillis(2_500));
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
-
-    Patience(Duration hedge, Duration deadline) {
-      this(hedge, hedge, deadline);
-    }
   }
 
-  /** Where every node is slow, hedging every read would only double the load. */
-  private static final int READS_FOR_AN_EAGER_HEDGE = 10;
-
-  private static final int MOST_CREDIT = 200 * READS_FOR_AN_EAGER_HEDGE;
+  /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
+  private static final int FORGIVING_PART = 25;
 
   /** Every node was asked and has failed. None was merely late. */
   public static final class AllFailed extends IOException {
@@ -63,7 +56,6 @@ public final class HedgedReads {
   private final Duration suspicion;
   private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
-  private int credit;
 
   /** A node that lost is asked last for as long as the suspicion lasts. */
   public HedgedReads(EventLoop loop, String self, Duration suspicion) {
@@ -83,7 +75,7 @@ public final class HedgedReads {
   private void begin(List<Race> races) {
     long now = System.nanoTime();
     lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
-    credit = Math.min(MOST_CREDIT, credit + races.size());
+
     List<Race> waiting = new ArrayList<>(races);
     for (String node = self; node != null; node = mostUseful(waiting)) {
       String first = node;
@@ -152,7 +144,7 @@ public final class HedgedReads {
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
-              ? loop.vertx().setTimer(patience.eager.toMillis(), late -> askNextIfAffordable())
+              ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> askNext())
               : loop.vertx().setTimer(patience.deadline.toMillis(), late -> giveUp("all are late"));
       var unused =
           completedFuture(nodes.get(index))
@@ -160,21 +152,9 @@ public final class HedgedReads {
               .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
     }
 
-    private void askNextIfAffordable() {
-      long rest = patience.hedge.minus(patience.eager).toMillis();
-      if (rest == 0) {
-        askNext();
-      } else if (credit >= READS_FOR_AN_EAGER_HEDGE) {
-        credit -= READS_FOR_AN_EAGER_HEDGE;
-        askNext();
-      } else {
-        timer = loop.vertx().setTimer(rest, late -> askNext());
-      }
-    }
-
     private void ended(int index, byte[] reply, Throwable failure) {
       if (result.isDone()) {
-        if (failure == null && System.nanoTime() - began < 2 * patience.hedge.toNanos()) {
+        if (failure == null && System.nanoTime() - began < suspicion.toNanos() / FORGIVING_PART) {
           lostAt.remove(nodes.get(index));
         }
         return;

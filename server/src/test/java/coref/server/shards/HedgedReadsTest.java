@@ -100,34 +100,10 @@ class HedgedReadsTest {
 
   @Test
   void aCopyWhoseAnswerFollowsSoonIsForgiven() throws Exception {
-    readFromAHealthyCopy(10);
-    Patience eager = new Patience(SOON, NEVER, NEVER);
-    assertThat(read(eager, "stalled", "b")).isEqualTo("b");
-    assertThat(read(eager, "stalled", "c")).isEqualTo("c");
+    assertThat(read(new Patience(SOON, NEVER), "stalled", "b")).isEqualTo("b");
+    assertThat(read(new Patience(NEVER, NEVER), "stalled", "c")).isEqualTo("c");
     stalled.complete("stalled".getBytes(UTF_8));
-    assertThat(read(eager, "stalled", "b")).isEqualTo("stalled");
-  }
-
-  @Test
-  void onlyATenthOfTheReadsAreHedgedEagerly() throws Exception {
-    readFromAHealthyCopy(25);
-    Patience eager = new Patience(SOON, NEVER, NEVER);
-    CompletableFuture.supplyAsync(
-            () ->
-                Stream.generate(() -> reads.read(List.of("paused", "b"), eager, this::ask))
-                    .limit(9)
-                    .toList(),
-            loop)
-        .join();
-    // Its timer is set after theirs, and is no shorter.
-    read(new Patience(SOON, NEVER), "stalled", "c");
-    assertThat(asked).filteredOn("b"::equals).hasSize(3);
-  }
-
-  private void readFromAHealthyCopy(int times) throws Exception {
-    for (int i = 0; i < times; i++) {
-      read(new Patience(NEVER, NEVER), "a");
-    }
+    assertThat(read(new Patience(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
   }
 
   @Test
