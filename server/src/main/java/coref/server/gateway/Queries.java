@@ -14,6 +14,7 @@ import coref.store.answers.SnapshotReader.Hit;
 import coref.store.answers.SnapshotReader.Listing;
 import coref.store.answers.SnapshotReader.Resolved;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,9 +42,10 @@ final class Queries {
   private final Remembered remembered;
 
   /** Long pages have a line of their own, so that they cannot keep the others waiting. */
-  private final Turns longPages = new Turns(32);
+  private final Turns longPages = new Turns(32, Duration.ofSeconds(4));
 
-  private final Turns others = new Turns(1024);
+  /** A gateway that falls behind refuses early: answers that nobody waits for keep it behind. */
+  private final Turns others = new Turns(256, Duration.ofSeconds(1));
 
   Queries(Deployment deployment, Epochs epochs, Metrics metrics) {
     this.deployment = deployment;

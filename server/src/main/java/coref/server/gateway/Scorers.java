@@ -6,6 +6,7 @@ import coref.store.Manifest;
 import coref.store.answers.Scorer;
 import coref.store.answers.Sums;
 import coref.store.epoch.StoredModels;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -18,7 +19,7 @@ final class Scorers implements AutoCloseable {
 
   private final Blobs blobs;
   private final Queries queries;
-  private final Turns turns = new Turns(AT_ONCE);
+  private final Turns turns = new Turns(AT_ONCE, Duration.ofSeconds(4));
   private final Pool pool = Pool.yielding("scorer", Math.min(Pool.CORES, AT_ONCE));
   private final Sums sums = new Sums(pool::execute);
 

@@ -1,8 +1,9 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -12,15 +13,16 @@ import java.util.function.Supplier;
 
 /** Lets a bounded number of queries hold memory at once. The others wait in line, for a while. */
 final class Turns {
-  private static final int PATIENCE_SECONDS = 4;
 
   /** Not the common pool: on one core, CompletableFuture would start a thread for each task. */
   private static final Executor ADMITTER = new ForkJoinPool(1);
 
   private final Deque<CompletableFuture<Void>> line = new ArrayDeque<>();
+  private final Duration patience;
   private int free;
 
-  Turns(int atOnce) {
+  Turns(int atOnce, Duration patience) {
+    this.patience = patience;
     free = atOnce;
   }
 
@@ -38,7 +40,7 @@ final class Turns {
       free--;
       return completedFuture(null);
     }
-    line.add(new CompletableFuture<Void>().orTimeout(PATIENCE_SECONDS, SECONDS));
+    line.add(new CompletableFuture<Void>().orTimeout(patience.toMillis(), MILLISECONDS));
     // On another thread, or a long line of quick queries would overflow the stack.
     return line.getLast().thenRunAsync(() -> {}, ADMITTER);
   }
