@@ -34,3 +34,17 @@ A session leaves a silent voter only after two thirds of its timeout: 6.7 s of a
 fail queries for that long, and issue 4 allows none to fail. So a gateway holds two sessions, on disjoint halves of the voters,
 and repeats a round on the other after 100 ms. With each follower's node paused in turn, none of 64,000 reads failed and the
 slowest took 114 ms. With the leader paused, reads failed for about 4 s (8,060 of them), of which 3 s is `syncLimit`.
+
+## Later: leases are given back after all
+
+On real machines the short lease cost more than it had here. Eight busy gateways renewed it 53 times a second, each time with an fsync
+on five nodes and packets between them, and 300 would do so 2,000 times. So the design that we had dismissed was built (`Leases`). A gateway registers a
+znode in the transaction that gives it its lease, watches the pointer, and deletes the znode when an epoch is announced. The distributor
+publishes when no znode is left, or after a whole term; it then deletes the rest, so a dead gateway costs one term once.
+
+The term could so grow to 1.5 s. A gateway now renews once a second, and a healthy epoch no longer waits 330 ms. Under 2,000 queries a second
+on eight one-core VMs, a follower's voter went from 3.6-4.9% of its core to 1.8-3.3% (`coref bench --url ... --mentions 2000000`, during a
+day; one run each, on hosts whose load varied).
+
+The price: a node that is cut off goes on asking its peers for up to 1.5 s. That it still refuses within 3 s, a shard's read is now given up
+after 2.5 s, not 4.
