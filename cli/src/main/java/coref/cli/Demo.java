@@ -72,7 +72,7 @@ final class Demo {
       loseNode();
     }
     say("%nDone; the demo's files and processes are being removed. For your own data, see");
-    say("`coref serve --help` and docs/commands.md.");
+    say("docs/getting-started.md, which also shows the pages for analysts.");
   }
 
   private void generate() throws IOException {

@@ -78,6 +78,7 @@ final class ServeCommand implements Callable<Integer> {
           given.isPresent()
               ? "The admin token is the one in COREF_TOKEN."
               : "For the admin token: export COREF_TOKEN=$(cat " + tokenFile + ")");
+      err.println("For the pages, open the address below in a browser.");
       spec.commandLine().getOut().println("Serving at " + service.url());
       service.await();
     }

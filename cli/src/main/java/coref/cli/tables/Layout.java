@@ -35,9 +35,21 @@ final class Layout {
     mapping.ignored().forEach(column -> ignored.add(find(column, "--ignore")));
     mapping.columns().forEach((field, columns) -> sources.put(field, findAll(field, columns)));
     takeTheRestByName();
-    require("name", false, "--map name=COLUMN, or join several with --map name=FIRST+LAST");
-    require("id", mapping.numbered(), "--map id=COLUMN, or use --number-rows");
-    require("type", mapping.type() != null, "--map type=COLUMN, or use --type person|company");
+    List<String> remedies = new ArrayList<>();
+    if (isMissing("name", false)) {
+      remedies.add("--map name=COLUMN (or name=FIRST+LAST)");
+    }
+    if (isMissing("id", mapping.numbered())) {
+      remedies.add("--map id=COLUMN (or --number-rows)");
+    }
+    if (isMissing("type", mapping.type() != null)) {
+      remedies.add("--type person|company (or --map type=COLUMN)");
+    }
+    if (!remedies.isEmpty()) {
+      throw new BadInputException(
+          "a mention needs a name, an id and a type; add %s. %s"
+              .formatted(String.join(" and ", remedies), listColumns()));
+    }
   }
 
   /** "Birth Date" stands for birth_date. */
@@ -82,17 +94,13 @@ final class Layout {
     }
   }
 
-  private void require(String field, boolean givenOtherwise, String remedy) {
+  private boolean isMissing(String field, boolean givenOtherwise) {
     if (givenOtherwise && sources.containsKey(field)) {
       throw new BadInputException(
           "\"%s\" is given by an option and also by the column %s; drop the option, or --ignore the column"
               .formatted(field, quoted(sources.get(field))));
     }
-    if (!givenOtherwise && !sources.containsKey(field)) {
-      throw new BadInputException(
-          "there is no column \"%s\"; say which it is with %s. %s"
-              .formatted(field, remedy, listColumns()));
-    }
+    return !givenOtherwise && !sources.containsKey(field);
   }
 
   private String listColumns() {

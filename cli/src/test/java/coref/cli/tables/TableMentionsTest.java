@@ -61,9 +61,8 @@ final class TableMentionsTest {
     return Stream.of(
         arguments("", ": the file is empty"),
         arguments(HEADER, ": no row holds a mention"),
-        arguments("id,type,who\n", "--map name=FIRST+LAST. The columns are: id, type, who"),
-        arguments("type,name\n", "or use --number-rows"),
-        arguments("id,name\n", "or use --type person|company"),
+        arguments("id,type,who\n", "(or name=FIRST+LAST). The columns are: id, type, who"),
+        arguments("name\n", "add --map id=COLUMN (or --number-rows) and --type person|company"),
         arguments("id,type,name,Name\n", "\"name\" would come from both \"name\" and \"Name\""),
         arguments(HEADER + "a,person,Ann\nb,person,\n", ":3: \"name\" is missing"),
         arguments(HEADER + "a,vessel,Ann\n", ":2: \"type\" is \"vessel\""),
