@@ -54,7 +54,10 @@ final class InputOptions {
       description = "Leaves out, and reports, rows that make no mention, such as nameless ones.")
   boolean lenient;
 
-  @Option(names = "--encoding", paramLabel = "NAME", description = "Of CSV, such as windows-1252. Default: UTF-8.")
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Of CSV, such as windows-1252. Default: UTF-8.")
   Charset encoding = StandardCharsets.UTF_8;
 
   @Option(
