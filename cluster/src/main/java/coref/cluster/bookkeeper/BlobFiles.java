@@ -26,9 +26,10 @@ import java.util.stream.Stream;
  * place. So a node that serves a shard needs no second copy of it, and a deleted blob leaves no
  * hole in an entry log.
  *
- * <p>An entry is split. Its payload goes to its place in the file. Its <i>stub</i>, which is
- * BookKeeper's header with the digest, and then the payload's length, is stored as any entry is.
- * The journal has the whole entry until {@link #sync} has made the file durable.
+ * <p>An entry is split. Its payload goes to its place in the file. Its <i>stub</i> is stored as any
+ * entry is: BookKeeper's header with the digest, and the payload's length unless that is {@link
+ * #ENTRY_BYTES}. The journal keeps the whole entry until {@link #sync()} has made the file durable,
+ * unless the writer takes care of that: see {@link BlobBookie}.
  */
 public final class BlobFiles {
   /** The payload of each entry of a blob but the last. */
@@ -68,10 +69,19 @@ public final class BlobFiles {
 
   /** Whether the entry, or its stub, is a blob's. A damaged journal may hold any nonsense. */
   static boolean isOfBlob(ByteBuf entry) {
-    return entry.readableBytes() > HEADER_BYTES
+    return entry.readableBytes() >= HEADER_BYTES
         && !LedgerIds.isStream(ledgerOf(entry))
         && numberOf(entry) >= 0
         && numberOf(entry) < MOST_ENTRIES;
+  }
+
+  /** Whether a blob's entry has more than its header. A full one's stub has not. */
+  static boolean hasPayload(ByteBuf entry) {
+    return isOfBlob(entry) && entry.readableBytes() > HEADER_BYTES;
+  }
+
+  static boolean isFull(ByteBuf entry) {
+    return isOfBlob(entry) && entry.readableBytes() == HEADER_BYTES + ENTRY_BYTES;
   }
 
   /** Writes the entry's payload, and returns its stub. */
@@ -85,14 +95,14 @@ public final class BlobFiles {
       }
     }
     unsynced.add(ledgerOf(entry));
-    return Unpooled.buffer(HEADER_BYTES + Integer.BYTES)
-        .writeBytes(entry, entry.readerIndex(), HEADER_BYTES)
-        .writeInt(length);
+    ByteBuf stub =
+        Unpooled.buffer(HEADER_BYTES).writeBytes(entry, entry.readerIndex(), HEADER_BYTES);
+    return length == ENTRY_BYTES ? stub : stub.writeInt(length);
   }
 
   /** The whole entry. Whoever reads it checks its digest. */
   ByteBuf join(ByteBuf stub) throws IOException {
-    int length = stub.getInt(stub.writerIndex() - Integer.BYTES);
+    int length = hasPayload(stub) ? stub.getInt(stub.writerIndex() - Integer.BYTES) : ENTRY_BYTES;
     if (length < 0 || length > ENTRY_BYTES) {
       throw new IOException("An entry of blob %d is damaged".formatted(ledgerOf(stub)));
     }
@@ -125,6 +135,11 @@ public final class BlobFiles {
     }
   }
 
+  void sync(long blob) throws IOException {
+    DurableFiles.sync(fileOf(blob));
+    DurableFiles.sync(folder);
+  }
+
   List<Long> list() throws IOException {
     return names("[0-9]+").stream().map(Long::parseLong).toList();
   }
@@ -146,11 +161,11 @@ public final class BlobFiles {
     return folder.resolve(Long.toString(blob));
   }
 
-  private static long ledgerOf(ByteBuf entry) {
+  static long ledgerOf(ByteBuf entry) {
     return entry.getLong(entry.readerIndex());
   }
 
-  private static long numberOf(ByteBuf entry) {
+  static long numberOf(ByteBuf entry) {
     return entry.getLong(entry.readerIndex() + Long.BYTES);
   }
 }

@@ -34,7 +34,7 @@ final class BookieStorage extends FailStopStorage {
 
   @Override
   public long addEntry(ByteBuf entry) throws IOException, BookieException {
-    return super.addEntry(BlobFiles.isOfBlob(entry) ? blobs.split(entry) : entry);
+    return super.addEntry(BlobFiles.hasPayload(entry) ? blobs.split(entry) : entry);
   }
 
   @Override

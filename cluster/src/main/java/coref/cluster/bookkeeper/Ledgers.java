@@ -12,6 +12,7 @@ import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,7 @@ import org.apache.bookkeeper.client.api.LedgerEntry;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
@@ -136,7 +138,8 @@ public final class Ledgers implements AutoCloseable {
     ((Ensembles) client.getClientCtx().getPlacementPolicy()).prefer(serversOfShard);
   }
 
-  public CompletableFuture<WriteAdvHandle> create(long id, Map<String, byte[]> metadata) {
+  public CompletableFuture<WriteAdvHandle> create(
+      long id, Map<String, byte[]> metadata, EnumSet<WriteFlag> flags) {
     return client
         .newCreateLedgerOp()
         .withEnsembleSize(COPIES)
@@ -145,6 +148,7 @@ public final class Ledgers implements AutoCloseable {
         .withDigestType(DigestType.CRC32C)
         .withPassword(NO_PASSWORD)
         .withCustomMetadata(metadata)
+        .withWriteFlags(flags)
         .makeAdv()
         .withLedgerId(id)
         .execute();

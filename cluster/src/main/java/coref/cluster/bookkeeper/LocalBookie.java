@@ -12,13 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.CheckpointSource;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
@@ -75,17 +73,8 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
           var folders = new LedgerFolders(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
           storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
-          BookieImpl bookie =
-              new BookieImpl(
-                  settings,
-                  new PromptRegistration(settings, ledgers.zooKeeper()),
-                  storage,
-                  disk,
-                  dirs,
-                  dirs,
-                  NO_STATS,
-                  allocator,
-                  BookieServiceInfo.NO_INFO);
+          var registration = new PromptRegistration(settings, ledgers.zooKeeper());
+          var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator);
           BookieServer server =
               new BookieServer(
                   settings, bookie, NO_STATS, allocator, new UncleanShutdownDetectionImpl(dirs));

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,7 +175,7 @@ final class LedgerAppender implements IngestLog.Appender {
     }
     // The znode comes first, so a ledger without one is garbage.
     stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
-    ledger = await(ledgers.get().create(stream.id(), Map.of()), deadline);
+    ledger = await(ledgers.get().create(stream.id(), Map.of(), WriteFlag.NONE), deadline);
   }
 
   /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */

@@ -14,14 +14,17 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,15 +32,30 @@ import org.slf4j.LoggerFactory;
 final class LedgerBlobs implements Blobs {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobs.class);
 
+  /** From this size on, it pays to sync a blob once at its end, and to spare the journals. */
+  private static final int LARGE_BYTES = 2 * ENTRY_BYTES;
+
+  /** A deferred write cannot pass over a dead bookie, and asks much of a slow disk at its end. */
+  private static final Duration WARY_FOR = Duration.ofMinutes(1);
+
   /**
-   * Entries in flight, for each attempt; a task stores three blobs at a time. With more, a busy
-   * bookie misses its deadline and is taken for dead. A failure may mean a slow disk, so the next
-   * attempt asks for less.
+   * A failure may mean a slow disk, so each attempt asks for less than the last.
+   *
+   * @param window entries in flight; a task stores three blobs at a time. With more, a busy bookie
+   *     misses its deadline and is taken for dead
    */
-  private static final int[] WINDOWS = {3, 2, 1};
+  private record Attempt(boolean deferred, int window) {
+    static final List<Attempt> ALL =
+        List.of(
+            new Attempt(true, 4),
+            new Attempt(false, 3),
+            new Attempt(false, 2),
+            new Attempt(false, 1));
+  }
 
   private final NodeConfig node;
   private final LazyLedgers ledgers;
+  private volatile long waryUntil = System.nanoTime();
 
   LedgerBlobs(NodeConfig node, LazyLedgers ledgers) {
     this.node = node;
@@ -62,30 +80,34 @@ final class LedgerBlobs implements Blobs {
   private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata)
       throws IOException {
     IOException failure = null;
-    for (int window : WINDOWS) {
+    boolean defer = Files.size(file) >= LARGE_BYTES && System.nanoTime() - waryUntil >= 0;
+    for (Attempt attempt : Attempt.ALL.subList(defer ? 0 : 1, Attempt.ALL.size())) {
       try {
-        return write(file, LedgerIds.newBlob(epoch, shard), metadata, window);
+        return write(file, LedgerIds.newBlob(epoch, shard), metadata, attempt);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
         // What was written is garbage, and goes when the epoch is published.
         LOG.warn("Could not store {}: {}", file.getFileName(), e.toString());
         failure = e;
+        waryUntil = System.nanoTime() + WARY_FOR.toNanos();
       }
     }
     throw failure;
   }
 
-  private long write(Path file, long id, Map<String, byte[]> metadata, int window)
+  private long write(Path file, long id, Map<String, byte[]> metadata, Attempt attempt)
       throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id, metadata));
+      EnumSet<WriteFlag> flags =
+          attempt.deferred ? EnumSet.of(WriteFlag.DEFERRED_SYNC) : WriteFlag.NONE;
+      WriteAdvHandle ledger = Ledgers.await(ledgers.get().create(id, metadata, flags));
       Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
       long entry = 0;
       for (byte[] bytes = in.readNBytes(ENTRY_BYTES);
           bytes.length > 0;
           bytes = in.readNBytes(ENTRY_BYTES)) {
-        if (inFlight.size() == window) {
+        if (inFlight.size() == attempt.window) {
           Ledgers.await(inFlight.remove());
         }
         inFlight.add(ledger.writeAsync(entry++, bytes));
@@ -93,7 +115,13 @@ final class LedgerBlobs implements Blobs {
       for (CompletableFuture<Long> write : inFlight) {
         Ledgers.await(write);
       }
+      if (attempt.deferred) {
+        Ledgers.await(ledger.force());
+      }
       Ledgers.await(ledger.closeAsync());
+      if (ledger.getLedgerMetadata().getLastEntryId() != entry - 1) {
+        throw new IOException("Blob %d was closed short of its %d entries".formatted(id, entry));
+      }
       return id;
     }
   }

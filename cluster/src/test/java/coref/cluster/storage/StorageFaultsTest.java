@@ -6,6 +6,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.cluster.bookkeeper.BlobFiles;
+import coref.cluster.bookkeeper.LedgerIds;
+import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
@@ -18,13 +21,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -143,6 +150,32 @@ class StorageFaultsTest {
       Rig.signal("STOP", rig.pid(0, "bookie"));
       Rig.signal("STOP", rig.pid(1, "bookie"));
       assertAllThere(storage);
+    }
+  }
+
+  /** Had the power failed, the bookie would have lost the entry that it had not synced. */
+  @Test
+  void aBlobIsNotConfirmedByABookieThatRestartedHalfWay() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      try (Ledgers ledgers = Rig.retry(() -> Ledgers.connect(rig.node(0)))) {
+        Callable<WriteAdvHandle> begin =
+            () -> {
+              WriteAdvHandle blob =
+                  ledgers
+                      .create(
+                          LedgerIds.newBlob(1, 0), Map.of(), EnumSet.of(WriteFlag.DEFERRED_SYNC))
+                      .get();
+              blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
+              return blob;
+            };
+        WriteAdvHandle interrupted = Rig.retry(begin);
+        long bookie = rig.pid(1, "bookie");
+        Rig.signal("KILL", bookie);
+        Rig.await("the bookie to die", () -> ProcessHandle.of(bookie).isEmpty());
+        Rig.retry(() -> begin.call().force().get());
+        assertThatThrownBy(interrupted.force()::get).isInstanceOf(ExecutionException.class);
+      }
     }
   }
 
