@@ -22,6 +22,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 **Storage**
 
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
+- [Reading segments by position, not through a mapping](reading-by-position.md)
 - [Compaction](compaction.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)

@@ -1,7 +1,7 @@
 # Compaction: tiers, a slice at a time, inside the epoch
 
 The budget, the sizes of files and what retention keeps have changed since, with tables in families:
-see [disk](disk.md). The figures here are those of the first design.
+see [disk](disk.md). The figures are those of the first design, but for the last section.
 
 **The problem.** Every epoch adds a file to every shard, from 300 KB when ingest is paced to over
 100 MB in a load. Without merging, reads slow down and overwritten entities fill the disk. But each byte
@@ -56,3 +56,31 @@ more, which is on the clock; a third is the setting to try if that shows in a pr
 - An idle service publishes no epochs, and so does not compact. The garbage of a refit waits for the
   next mentions.
 - A shard's stack takes up to 1.1 KB of the manifest, so 1,000 shards make about 1 MB (extrapolated).
+
+## Merges that take in the delta
+
+On real nodes, writing took a third of an epoch, and the disk held 630 bytes a mention for 430 of live rows. So we recorded what
+each stage wrote on a shard of 600,000 real mentions (`DayBench`: twelve epochs of a base, a refit, ten days), and replayed that through the
+compactor with a throwaway loop. Bytes a mention of one copy; the days are the last eight epochs. *Peak* is the old snapshot plus all that the epoch writes.
+
+| | garbage | written: base | days | at rest | peak |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 1/4 | 1,952 | 4,605 | 590 | 716 |
+| merges ordered by the disk that they free | 1/4 | 1,926 | 4,370 | 589 | 718 |
+| and they take in the delta | 1/4 | 1,428 | 3,590 | 557 | 693 |
+| and the record is merged a third as eagerly | 1/4 | 1,428 | 3,393 | 553 | 683 |
+| the same | 0.4 | 1,384 | 2,929 | 603 | 728 |
+| the same | 0.18 | 1,541 | 3,889 | 529 | 670 |
+| the same | 0.12 | 1,568 | 3,978 | 522 | 638 |
+
+We took 0.15 (`4e1fda1`), between the last two rows. Under 0.18 the budget decides, and not this limit.
+
+**Our wrong guess** was the first change. A listing of the stack showed files of which only half still counted, an eighth of the bytes, so we made merges finish one
+file before the next. It freed nothing, and saved 5% of the writing. The arithmetic then showed what was wrong: a merge left out its own epoch's delta, so
+its output was an eighth garbage on the day that it was written, and those keys were written twice. Small epochs still keep their delta whole, so that
+it stays one file that the next can absorb.
+
+**Training dictionaries** was a third of the stage's CPU, since each file of text trained its own. They now borrow one, and the
+stage fell from 57 to 42 µs a new mention in one process.
+
+**Set aside on paper.** Letting garbage grow while the disk has room (the row with 0.4) would only flatter small benchmarks: at the target's size there is no room.

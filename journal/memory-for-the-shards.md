@@ -24,6 +24,7 @@ were cold, and nothing failed. The server on the distributor's node read 2.3 GB,
 **What we built** (`9a2867d`).
 
 - A server tells the kernel that its reads are random (`ReadAhead`). An executor does not: it scans and compacts.
+  That went with the mapping itself: [files are now read by position](reading-by-position.md).
 - Both heaps shrink. The executor collects when it drops a large epoch's writes, and the distributor once a minute.
 
 After a base of 1 million and three days on five local nodes (a 32-core Xeon VM), an executor now holds 750 MB and the distributor

@@ -70,6 +70,11 @@ first page takes 66 µs, and a value that nobody has, the worst case, 18 ms in 6
 an entity cannot know whether its name is hot, so it sends its digest whenever that changes, and
 this stage sends 400 bytes for each mention of a day.
 
+## A giant's profile
+
+At first each changed mention sent a message to its entity's home, so a merge of two giants could have sent millions to one heap. A
+shard now sends an entity's first eight singly and adds up the rest, so the mail follows the distinct values: under 2 KB for 100,000 mentions with 50 cities (`ReportTest`).
+
 ## Recall
 
 Of 20,000 searches for a mention's name, none missed its entity while the page had room. With one

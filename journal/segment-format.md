@@ -75,6 +75,8 @@ That left one way out. An estimate of size read the index with no check after it
 the error, and it struck later. `SegmentFolderTest` now shows that in a hot loop. Every search of the
 index is now followed or preceded by a read of the filter, which lies behind it and checks itself.
 
+It escaped again. Files are [no longer mapped](reading-by-position.md), and the figures above are those of the mapped reader.
+
 ## Size
 
 At the time the snapshot took 520 bytes a mention. Marking a table as `TEXT` would have saved 43 on
