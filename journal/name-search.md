@@ -22,7 +22,7 @@ Three tables, kept by three stages after the search (`coref.store.answers.Direct
 Everything is a count, so a mention that leaves is the same message as one that joins, with the
 other sign, and nobody rereads an entity. A typo harms one end of one word, so one of a name's four
 lexicon keys survives it. Profiles and namesakes are one structure, a counted B+ tree of short rows
-(`Bag`), which is one row for nearly every key.
+(`Multiset`), which is one row for nearly every key.
 
 ## Against Lucene
 

@@ -6,7 +6,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.stage.Sharding;
 import coref.model.BadInputException;
-import coref.store.answers.Slice;
+import coref.store.answers.HandleRange;
 import coref.store.export.Export;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ public final class Exporter {
    */
   public JsonNode write(String epoch, int part, int parts)
       throws IOException, InterruptedException {
-    Slice.of(part, parts);
+    HandleRange.of(part, parts);
     requireNothingElse();
     JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch));
     Files.createDirectories(folder);

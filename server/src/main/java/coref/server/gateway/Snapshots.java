@@ -7,7 +7,7 @@ import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.server.Pool;
 import coref.store.Manifest;
-import coref.store.answers.Slice;
+import coref.store.answers.HandleRange;
 import coref.store.answers.SnapshotReader;
 import coref.store.answers.SnapshotReader.Chunk;
 import coref.store.epoch.StoredModels;
@@ -25,7 +25,8 @@ final class Snapshots {
 
   private static final String NDJSON = "application/x-ndjson";
 
-  private interface Chunks extends BiFunction<SnapshotReader, Slice, CompletableFuture<Chunk>> {}
+  private interface Chunks
+      extends BiFunction<SnapshotReader, HandleRange, CompletableFuture<Chunk>> {}
 
   private final Deployment deployment;
   private final Epochs epochs;
@@ -95,20 +96,23 @@ final class Snapshots {
   }
 
   CompletableFuture<Reply> decisions(Request request) {
-    Slice mentions = slice(request);
+    HandleRange mentions = slice(request);
     return stream(
-        request, NDJSON, Slice.ALL, (reader, rest) -> reader.decisions().lines(mentions, rest));
+        request,
+        NDJSON,
+        HandleRange.ALL,
+        (reader, rest) -> reader.decisions().lines(mentions, rest));
   }
 
-  private static Slice slice(Request request) {
+  private static HandleRange slice(Request request) {
     if ((request.parameter("part") == null) != (request.parameter("parts") == null)) {
       throw new BadInputException("\"part\" and \"parts\" go together; give both, or neither");
     }
-    return Slice.of(request.integer("part", 0), request.integer("parts", 1));
+    return HandleRange.of(request.integer("part", 0), request.integer("parts", 1));
   }
 
   private CompletableFuture<Reply> stream(
-      Request request, String type, Slice slice, Chunks chunks) {
+      Request request, String type, HandleRange slice, Chunks chunks) {
     if (request.http().version() == HttpVersion.HTTP_1_0) {
       throw new Problem(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
     }
@@ -127,7 +131,7 @@ final class Snapshots {
   }
 
   private static CompletableFuture<Reply> part(
-      String type, Chunks chunks, SnapshotReader reader, Slice slice) {
+      String type, Chunks chunks, SnapshotReader reader, HandleRange slice) {
     return chunks
         .apply(reader, slice)
         .thenApply(

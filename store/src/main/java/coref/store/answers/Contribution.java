@@ -16,7 +16,8 @@ import java.util.List;
  * What mentions add to an entity's profile by joining it, less what others take away by leaving.
  * Its size follows their distinct spellings and values, not their number.
  */
-record Contribution(Object2IntMap<Spelling> spellings, Long2IntMap terms, List<Trait> traits) {
+record Contribution(
+    Object2IntMap<Spelling> spellings, Long2IntMap terms, List<Highlight> highlights) {
   /** A longer name is shown and found by its beginning. */
   static final int MAX_SPELLING = 300;
 
@@ -31,7 +32,7 @@ record Contribution(Object2IntMap<Spelling> spellings, Long2IntMap terms, List<T
       terms.mergeInt(term, amount, Integer::sum);
     }
     if (amount > 0) {
-      Trait.of(mention.attrs()).forEach(trait -> trait.compete(traits, terms::get));
+      Highlight.of(mention.attrs()).forEach(highlight -> highlight.compete(highlights, terms::get));
     }
     return this;
   }
@@ -57,7 +58,7 @@ record Contribution(Object2IntMap<Spelling> spellings, Long2IntMap terms, List<T
       out.varint(term - before).signed(terms.get(term));
       before = term;
     }
-    Trait.write(traits, out);
+    Highlight.write(highlights, out);
   }
 
   static Contribution readFrom(ByteReader in) {
@@ -71,7 +72,7 @@ record Contribution(Object2IntMap<Spelling> spellings, Long2IntMap terms, List<T
       term += in.varint();
       read.terms.put(term, (int) in.signed());
     }
-    read.traits.addAll(Trait.read(in));
+    read.highlights.addAll(Highlight.read(in));
     return read;
   }
 }

@@ -28,7 +28,7 @@ public final class DecisionReader {
 
   /** What has become of the decision, if it was ever made. */
   public CompletableFuture<Optional<Verdict>> verdict(Decision decision) {
-    Wanted wanted = new Wanted(decision.mentions(), null, Slice.ALL);
+    Wanted wanted = new Wanted(decision.mentions(), null, HandleRange.ALL);
     return asker
         .ask(new VerdictsFrom(Docket.HOME, wanted, Decision.Kind.values().length))
         .thenApply(
@@ -46,7 +46,8 @@ public final class DecisionReader {
     if (cursor != null && (cursor.listing() != LISTING || cursor.position() > Docket.END)) {
       throw Cursor.refused();
     }
-    Wanted wanted = new Wanted(mention == null ? List.of() : List.of(mention), status, Slice.ALL);
+    Wanted wanted =
+        new Wanted(mention == null ? List.of() : List.of(mention), status, HandleRange.ALL);
     return asker
         .ask(new VerdictsFrom(cursor == null ? Docket.HOME : cursor.position(), wanted, limit))
         .thenApply(
@@ -61,16 +62,17 @@ public final class DecisionReader {
   /**
    * Some of the decisions on a slice's mentions, as NDJSON.
    *
-   * @param rest {@link Slice#ALL} at first, and then what the chunk before has left
+   * @param rest {@link HandleRange#ALL} at first, and then what the chunk before has left
    */
-  public CompletableFuture<Chunk> lines(Slice mentions, Slice rest) {
+  public CompletableFuture<Chunk> lines(HandleRange mentions, HandleRange rest) {
     return asker
         .ask(new VerdictsFrom(rest.first(), new Wanted(List.of(), null, mentions), LINES))
         .thenApply(
             found -> {
               ByteArrayOutputStream lines = new ByteArrayOutputStream();
               found.verdicts().forEach(verdict -> lines.writeBytes(DecisionJson.toLine(verdict)));
-              Slice left = found.next() == Ids.NONE ? null : new Slice(found.next(), Docket.END);
+              HandleRange left =
+                  found.next() == Ids.NONE ? null : new HandleRange(found.next(), Docket.END);
               return new Chunk(lines.toByteArray(), left);
             });
   }

@@ -64,7 +64,7 @@ record Describe(long epoch) implements Stage {
   }
 
   private static void send(Mail mail, Spelling spelling, Posting posting) {
-    Name name = Name.of(spelling.text());
+    SearchName name = SearchName.of(spelling.text());
     long list = name.key(spelling.type());
     posting.writeTo(mail.post(POSTINGS, list));
     if (posting.uses() != 0) {

@@ -72,7 +72,7 @@ final class Lexicon {
       return new Entry(TypeBit.in(uses), uses >> 1, in.string());
     }
 
-    Name name(Place place) {
+    SearchName name(Place place) {
       List<String> words = new ArrayList<>(4);
       for (int from = 0, to; from < rest.length(); from = to + 1) {
         to = rest.indexOf(' ', from);
@@ -82,7 +82,7 @@ final class Lexicon {
       if (!place.omitted.isEmpty()) {
         words.add(place.omitted);
       }
-      return new Name(words);
+      return new SearchName(words);
     }
   }
 
@@ -94,16 +94,16 @@ final class Lexicon {
   private Lexicon() {}
 
   /** The entries that count {@code uses} more of a name. */
-  static void entries(Name name, Mention.Type type, int uses, Filer filer) {
+  static void entries(SearchName name, Mention.Type type, int uses, Filer filer) {
     long nameBits = name.key(type) & ((1L << NAME_BITS) - 1);
     for (Place place : placesOf(name)) {
       List<String> rest = new ArrayList<>(name.words());
       rest.remove(place.omitted);
-      filer.file(place.first | nameBits, new Entry(type, uses, new Name(rest).text()));
+      filer.file(place.first | nameBits, new Entry(type, uses, new SearchName(rest).text()));
     }
   }
 
-  private static Set<Place> placesOf(Name name) {
+  private static Set<Place> placesOf(SearchName name) {
     Set<Place> places = new LinkedHashSet<>();
     List<String> words = name.majorWords();
     String first = words.get(0);
@@ -126,7 +126,7 @@ final class Lexicon {
   }
 
   /** Where to look for the names that are like this one. */
-  static Set<Place> placesLike(Name name) {
+  static Set<Place> placesLike(SearchName name) {
     Set<Place> places = new LinkedHashSet<>();
     List<String> words = new ArrayList<>(name.majorWords());
     if (words.size() == 1) {
@@ -155,7 +155,7 @@ final class Lexicon {
     if (head > 1) {
       places.add(byHead(anchor, other.substring(0, 1), LETTERS));
     }
-    if (Name.isMistypedMinor(other)) {
+    if (SearchName.isMistypedMinor(other)) {
       places.add(byHead(anchor, "", LETTERS));
     }
   }
@@ -199,7 +199,7 @@ final class Lexicon {
     ByteWriter out = new ByteWriter();
     long uses = added.uses;
     byte[] row = shard.get(TABLE, key);
-    for (ByteReader in = new ByteReader(row == null ? Bag.NO_PAYLOAD : row); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(row == null ? Multiset.NO_PAYLOAD : row); in.hasMore(); ) {
       Entry entry = Entry.readFrom(in);
       if (entry.type == added.type && entry.rest.equals(added.rest)) {
         uses += entry.uses;
@@ -226,7 +226,7 @@ final class Lexicon {
         (key, row) -> {
           for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
             Entry entry = Entry.readFrom(in);
-            if (place.like.isEmpty() || Words.hasWordLike(entry.rest, place.like)) {
+            if (place.like.isEmpty() || SearchWords.hasWordLike(entry.rest, place.like)) {
               consumer.accept(entry);
             }
           }

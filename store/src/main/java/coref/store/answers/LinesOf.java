@@ -12,7 +12,7 @@ import coref.store.answers.SnapshotReader.Chunk;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard: its assignment as TSV, or its mentions as NDJSON. */
-record LinesOf(Slice slice, long shardEnd, boolean assignments) implements Question<Chunk> {
+record LinesOf(HandleRange slice, long shardEnd, boolean assignments) implements Question<Chunk> {
   /** A chunk ends with the line that reaches this: a few milliseconds, which queries can wait. */
   private static final int CHUNK_BYTES = 128 << 10;
 
@@ -32,7 +32,7 @@ record LinesOf(Slice slice, long shardEnd, boolean assignments) implements Quest
   }
 
   static LinesOf readFrom(ByteReader in) {
-    return new LinesOf(new Slice(in.fixed64(), in.fixed64()), in.fixed64(), in.count() == 1);
+    return new LinesOf(new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), in.count() == 1);
   }
 
   @Override
@@ -68,6 +68,7 @@ record LinesOf(Slice slice, long shardEnd, boolean assignments) implements Quest
   public Chunk readAnswer(ByteReader in) {
     byte[] lines = in.bytes();
     long covered = in.fixed64();
-    return new Chunk(lines, covered == slice.last() ? null : new Slice(covered + 1, slice.last()));
+    return new Chunk(
+        lines, covered == slice.last() ? null : new HandleRange(covered + 1, slice.last()));
   }
 }

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Set;
 
 /** The best of the names in one place of the lexicon that are like a name, but not the same. */
-record NamesLike(Lexicon.Place place, Name name, Set<Mention.Type> types, int most)
+record NamesLike(Lexicon.Place place, SearchName name, Set<Mention.Type> types, int most)
     implements Question<List<NamesLike.Match>> {
-  /** A name by its {@link Name#key}, how well it matches, and about how many entities have it. */
+  /**
+   * A name by its {@link SearchName#key}, how well it matches, and about how many entities have it.
+   */
   record Match(long key, int score, long uses) {
     static final Comparator<Match> BEST_FIRST =
         Comparator.comparingInt(Match::score)
@@ -42,7 +44,7 @@ record NamesLike(Lexicon.Place place, Name name, Set<Mention.Type> types, int mo
 
   static NamesLike readFrom(ByteReader in) {
     Lexicon.Place place = Lexicon.Place.readFrom(in);
-    Name name = new Name(List.of(in.string().split(" ", -1)));
+    SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {
       types.add(TypeBit.in(in.count()));
@@ -58,9 +60,9 @@ record NamesLike(Lexicon.Place place, Name name, Set<Mention.Type> types, int mo
         place,
         entry -> {
           if (types.contains(entry.type())) {
-            Name other = entry.name(place);
+            SearchName other = entry.name(place);
             int score = name.score(other);
-            if (score != Name.NO_MATCH && score != Name.EXACT) {
+            if (score != SearchName.NO_MATCH && score != SearchName.EXACT) {
               matches.add(new Match(other.key(entry.type()), score, entry.uses()));
             }
           }

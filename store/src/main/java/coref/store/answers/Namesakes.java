@@ -10,7 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The entities that have one name, the largest first: a {@link Bag} under {@link Name#key}.
+ * The entities that have one name, the largest first: a {@link Multiset} under {@link
+ * SearchName#key}.
  *
  * <p>They are ordered by tier, which is the size in coarse steps, so that a growing entity seldom
  * has to move. An item is the tier and most of the entity's scrambled id. The payload is the rest
@@ -23,7 +24,7 @@ final class Namesakes {
   /** Where a listing begins, and what says that it has ended. */
   static final long START = 0;
 
-  static final long END = Bag.LIMIT;
+  static final long END = Multiset.LIMIT;
 
   private static final int TOP_TIER = 63;
   private static final int EXACT_TIERS = 12;
@@ -50,10 +51,10 @@ final class Namesakes {
     }
   }
 
-  private final Bag bag;
+  private final Multiset multiset;
 
   Namesakes(Rows rows, long name) {
-    this.bag = new Bag(rows, TABLE, name);
+    this.multiset = new Multiset(rows, TABLE, name);
   }
 
   /**
@@ -74,14 +75,14 @@ final class Namesakes {
   /** Counts {@code amount} more of the entity's spellings of this name, and renews its digest. */
   void add(long entity, int tier, int amount, byte[] digest) {
     long id = HashCommon.mix(entity);
-    byte[] payload = new byte[1 + (bag.isLarge() ? digest.length : 0)];
+    byte[] payload = new byte[1 + (multiset.isLarge() ? digest.length : 0)];
     payload[0] = (byte) id;
     System.arraycopy(digest, 0, payload, 1, payload.length - 1);
-    bag.add((long) (TOP_TIER - tier) << ID_BITS | id >>> Byte.SIZE, amount, payload);
+    multiset.add((long) (TOP_TIER - tier) << ID_BITS | id >>> Byte.SIZE, amount, payload);
   }
 
   void save(Shard shard) {
-    bag.save(shard);
+    multiset.save(shard);
   }
 
   /** Up to {@code most} entities that may have all the terms, after a bounded amount of work. */
@@ -89,7 +90,7 @@ final class Namesakes {
     List<Namesake> found = new ArrayList<>();
     long[] next = {END};
     int[] sifted = {0};
-    bag.scan(
+    multiset.scan(
         first,
         (item, count, payload) -> {
           if (found.size() == most || sifted[0]++ == SIFTED_AT_ONCE) {

@@ -24,7 +24,8 @@ import java.util.Map;
  * What queries know of an entity, kept at its home. It counts its mentions' terms and spellings, so
  * a mention can leave at the cost of joining, and no other mention is read.
  *
- * <p>It is one {@link Bag}: a header whose count is the size, then the terms, then the spellings.
+ * <p>It is one {@link Multiset}: a header whose count is the size, then the terms, then the
+ * spellings.
  */
 final class Profile {
   static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
@@ -49,8 +50,8 @@ final class Profile {
   }
 
   private final long entity;
-  private final Bag bag;
-  private final List<Trait> traits = new ArrayList<>();
+  private final Multiset multiset;
+  private final List<Highlight> highlights = new ArrayList<>();
   private long size;
   private int tier;
   private boolean anyLeft;
@@ -60,19 +61,19 @@ final class Profile {
 
   Profile(Rows rows, long entity) {
     this.entity = entity;
-    this.bag = new Bag(rows, TABLE, entity);
-    if (!bag.isEmpty()) {
-      size = bag.count(HEADER);
-      ByteReader in = new ByteReader(bag.payload(HEADER));
+    this.multiset = new Multiset(rows, TABLE, entity);
+    if (!multiset.isEmpty()) {
+      size = multiset.count(HEADER);
+      ByteReader in = new ByteReader(multiset.payload(HEADER));
       tier = in.count();
       shown = in.varint();
-      traits.addAll(Trait.read(in));
+      highlights.addAll(Highlight.read(in));
     }
   }
 
   boolean hasAll(long[] terms) {
     for (long term : terms) {
-      if (bag.count(term) == 0) {
+      if (multiset.count(term) == 0) {
         return false;
       }
     }
@@ -82,7 +83,7 @@ final class Profile {
   Entity describe() {
     Spelling name = spellings(shown, 1).get(0);
     Map<String, String> attrs = new LinkedHashMap<>();
-    traits.forEach(trait -> attrs.put(trait.key(), trait.value()));
+    highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
     return new Entity(Ids.format(entity), name.type, name.text, size, attrs);
   }
 
@@ -99,7 +100,7 @@ final class Profile {
   byte[] digest() {
     LongList terms = new LongArrayList();
     int[] spellings = {0};
-    bag.scan(
+    multiset.scan(
         HEADER + 1,
         (item, count, payload) ->
             item < SPELLINGS
@@ -110,7 +111,7 @@ final class Profile {
   }
 
   boolean has(Spelling spelling) {
-    return bag.count(spelling.item()) > 0;
+    return multiset.count(spelling.item()) > 0;
   }
 
   List<Spelling> spellings() {
@@ -119,7 +120,7 @@ final class Profile {
 
   private List<Spelling> spellings(long first, int most) {
     List<Spelling> spellings = new ArrayList<>();
-    bag.scan(
+    multiset.scan(
         Math.max(first, SPELLINGS),
         (item, count, payload) ->
             spellings.add(Spelling.of(item, payload)) && spellings.size() < most);
@@ -132,13 +133,13 @@ final class Profile {
         .forEach(
             (spelling, amount) -> {
               size += amount;
-              bag.add(spelling.item(), amount, spelling.text.getBytes(UTF_8));
+              multiset.add(spelling.item(), amount, spelling.text.getBytes(UTF_8));
             });
     for (Long2IntMap.Entry term : Long2IntMaps.fastIterable(mentions.terms())) {
       anyLeft |= term.getIntValue() < 0;
-      bag.add(term.getLongKey(), term.getIntValue(), Bag.NO_PAYLOAD);
+      multiset.add(term.getLongKey(), term.getIntValue(), Multiset.NO_PAYLOAD);
     }
-    mentions.traits().forEach(trait -> trait.compete(traits, bag::count));
+    mentions.highlights().forEach(highlight -> highlight.compete(highlights, multiset::count));
   }
 
   /**
@@ -148,14 +149,14 @@ final class Profile {
    */
   void save(Shard shard, Collection<Spelling> touched) {
     if (anyLeft) {
-      traits.removeIf(trait -> bag.count(trait.term()) == 0);
+      highlights.removeIf(highlight -> multiset.count(highlight.term()) == 0);
     }
-    traits.sort(Trait.ORDER);
+    highlights.sort(Highlight.ORDER);
     tier = Namesakes.tier(size, tier);
     ByteWriter header = new ByteWriter().varint(tier).varint(mostUsed(touched));
-    Trait.write(traits.subList(0, Math.min(traits.size(), Trait.SHOWN)), header);
-    bag.add(HEADER, size - bag.count(HEADER), header.toBytes());
-    bag.save(shard);
+    Highlight.write(highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN)), header);
+    multiset.add(HEADER, size - multiset.count(HEADER), header.toBytes());
+    multiset.save(shard);
   }
 
   /**
@@ -164,7 +165,8 @@ final class Profile {
    */
   private long mostUsed(Collection<Spelling> touched) {
     LongList items = new LongArrayList();
-    bag.scan(SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
+    multiset.scan(
+        SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
     if (items.size() <= 1) {
       return 0;
     }
@@ -172,7 +174,7 @@ final class Profile {
     items.add(Math.max(shown, SPELLINGS));
     long best = items.getLong(0);
     for (long item : items) {
-      long lead = bag.count(item) - bag.count(best);
+      long lead = multiset.count(item) - multiset.count(best);
       if (lead > 0 || (lead == 0 && isFuller(item, best))) {
         best = item;
       }
@@ -182,7 +184,7 @@ final class Profile {
 
   /** Between spellings that are used equally often, the longer says more. */
   private boolean isFuller(long item, long rival) {
-    int lead = bag.payload(item).length - bag.payload(rival).length;
+    int lead = multiset.payload(item).length - multiset.payload(rival).length;
     return lead > 0 || (lead == 0 && item < rival);
   }
 }

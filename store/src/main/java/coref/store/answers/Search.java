@@ -57,7 +57,7 @@ final class Search {
   }
 
   private final Asker asker;
-  private final Name name;
+  private final SearchName name;
   private final Set<Mention.Type> types;
   private final long[] terms;
   private final boolean narrowed;
@@ -68,7 +68,7 @@ final class Search {
 
   Search(Asker asker, Query query) {
     this.asker = asker;
-    this.name = Name.of(Contribution.shorten(query.name()));
+    this.name = SearchName.of(Contribution.shorten(query.name()));
     this.types =
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
     this.terms = Terms.of(query.attrs());
@@ -78,10 +78,13 @@ final class Search {
 
   CompletableFuture<List<Hit>> run() {
     List<Source> same = new ArrayList<>();
-    types.forEach(type -> same.add(new Source(name.key(type), Name.EXACT, Namesakes.START)));
+    types.forEach(type -> same.add(new Source(name.key(type), SearchName.EXACT, Namesakes.START)));
     return drain(same)
         .thenCompose(
-            done -> isFull(Name.EXACT) ? completedFuture(null) : similar().thenCompose(this::drain))
+            done ->
+                isFull(SearchName.EXACT)
+                    ? completedFuture(null)
+                    : similar().thenCompose(this::drain))
         .thenCompose(done -> describe(best()))
         .thenApply(
             done ->

@@ -35,7 +35,7 @@ public final class SnapshotReader {
   public record Conflict(Mention kept, Mention rejected) {}
 
   /** Whole lines of UTF-8, perhaps none, and what remains of the slice, or null. */
-  public record Chunk(byte[] lines, Slice rest) {}
+  public record Chunk(byte[] lines, HandleRange rest) {}
 
   private final Asker asker;
   private final Resolution resolution;
@@ -47,7 +47,7 @@ public final class SnapshotReader {
 
   /** Loads the tables that a search in another script needs, so that the first does not wait. */
   public static void warmUp() {
-    var unused = Words.of("Жуков 王伟");
+    var unused = SearchWords.of("Жуков 王伟");
   }
 
   public CompletableFuture<Optional<Resolved>> mention(String id) {
@@ -118,12 +118,12 @@ public final class SnapshotReader {
   }
 
   /** The start of the slice's assignment, as TSV. */
-  public CompletableFuture<Chunk> assignments(Slice slice) {
+  public CompletableFuture<Chunk> assignments(HandleRange slice) {
     return asker.ask(new LinesOf(slice, shardEnd(slice.first()), true));
   }
 
   /** The start of the slice's mentions, as NDJSON, in the same order as its assignment. */
-  public CompletableFuture<Chunk> mentions(Slice slice) {
+  public CompletableFuture<Chunk> mentions(HandleRange slice) {
     return asker.ask(new LinesOf(slice, shardEnd(slice.first()), false));
   }
 

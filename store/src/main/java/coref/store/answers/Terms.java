@@ -36,7 +36,7 @@ final class Terms {
 
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   static long of(String key, String value) {
-    String letters = value.length() > LONGEST_FOLDED ? "" : Words.joined(value);
+    String letters = value.length() > LONGEST_FOLDED ? "" : SearchWords.joined(value);
     long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
     return Math.max(1, hash & (LIMIT - 1));
   }

@@ -27,7 +27,7 @@ record VerdictsFrom(long key, Wanted wanted, int limit) implements Question<Verd
    * @param status or null for any
    * @param slice one of the decision's mentions has to be in it
    */
-  record Wanted(List<String> mentions, Status status, Slice slice) {
+  record Wanted(List<String> mentions, Status status, HandleRange slice) {
     boolean includes(Verdict verdict) {
       List<String> both = verdict.decision().mentions();
       return verdict.wasMade()
@@ -59,7 +59,7 @@ record VerdictsFrom(long key, Wanted wanted, int limit) implements Question<Verd
     }
     String name = in.string();
     Status status = name.isEmpty() ? null : Status.valueOf(name);
-    Slice slice = new Slice(in.fixed64(), in.fixed64());
+    HandleRange slice = new HandleRange(in.fixed64(), in.fixed64());
     return new VerdictsFrom(key, new Wanted(mentions, status, slice), limit);
   }
 

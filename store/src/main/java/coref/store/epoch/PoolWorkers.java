@@ -23,7 +23,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
   public PoolWorkers(Site site, int threads) {
     this.site = site;
     this.threads = threads;
-    this.pool = Executors.newFixedThreadPool(threads, Tasks.daemons("worker"));
+    this.pool = Executors.newFixedThreadPool(threads, Parallel.daemons("worker"));
   }
 
   @Override
@@ -76,7 +76,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
               return result;
             });
       }
-      List<ShardTask.Result> results = Tasks.runAll(pool, tasks);
+      List<ShardTask.Result> results = Parallel.runAll(pool, tasks);
 
       mail = listPerShard();
       Tally total = new Tally();

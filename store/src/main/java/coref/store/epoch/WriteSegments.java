@@ -27,12 +27,12 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
 
   /** A blob is mostly waited for, so the families are written at the same time. */
   private static final ExecutorService WRITERS =
-      Executors.newCachedThreadPool(Tasks.daemons("segment-writer"));
+      Executors.newCachedThreadPool(Parallel.daemons("segment-writer"));
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     List<Segment> stack = new ArrayList<>();
-    for (Compactor.Result result : Tasks.runAll(WRITERS, byFamily((EpochShard) shard))) {
+    for (Compactor.Result result : Parallel.runAll(WRITERS, byFamily((EpochShard) shard))) {
       tally.add(DELTA_BYTES, result.deltaBytes());
       tally.add(COMPACTED_BYTES, result.compactedBytes());
       stack.addAll(result.stack());

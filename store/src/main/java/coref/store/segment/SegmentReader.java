@@ -53,7 +53,7 @@ public final class SegmentReader implements Layer {
     ByteReader footer = new ByteReader(bytes.copy(end, FOOTER_BYTES));
     int length = footer.fixed32();
     byte[] contents = bytes.copy(end - length, length);
-    if (length == 0 || Block.crc(contents, 0, length) != footer.fixed32()) {
+    if (length == 0 || RowBlock.crc(contents, 0, length) != footer.fixed32()) {
       throw new CorruptSegmentException("its list of tables fails its check");
     }
     return contents;

@@ -77,7 +77,7 @@ public final class SegmentWriter {
     headers.forEach(header -> header.writeTo(contents));
     byte[] bytes = contents.toBytes();
     out.write(bytes);
-    out.next().fixed32(bytes.length).fixed32(Block.crc(bytes, 0, bytes.length));
+    out.next().fixed32(bytes.length).fixed32(RowBlock.crc(bytes, 0, bytes.length));
     return out.finish();
   }
 }

@@ -16,7 +16,7 @@ final class TableIndex {
 
   TableIndex(Bytes bytes, TableHeader header) {
     byte[] stored = bytes.copy(header.index(), header.indexBytes());
-    if (Block.crc(stored, 0, stored.length) != header.indexChecksum()) {
+    if (RowBlock.crc(stored, 0, stored.length) != header.indexChecksum()) {
       throw new CorruptSegmentException(
           "the index of " + header.table().name() + " fails its check");
     }

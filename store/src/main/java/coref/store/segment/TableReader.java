@@ -25,7 +25,7 @@ final class TableReader {
   /** Stages look keys up in ascending order, so the next is often in the same block. */
   private volatile Recent recent = new Recent(0, null);
 
-  private record Recent(int number, Block start) {}
+  private record Recent(int number, RowBlock start) {}
 
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
@@ -43,7 +43,7 @@ final class TableReader {
     if (!index.mayHold(key)) {
       return null;
     }
-    Block block = blockAt(index, index.find(key));
+    RowBlock block = blockAt(index, index.find(key));
     while (block.next() && block.key() <= key) {
       if (block.key() == key) {
         return block.row();
@@ -89,12 +89,12 @@ final class TableReader {
     return index;
   }
 
-  private Block blockAt(TableIndex index, int number) {
+  private RowBlock blockAt(TableIndex index, int number) {
     Recent last = recent;
     if (last.number == number) {
       return last.start.copy();
     }
-    Block block = open(index, number, read(index, number, number), 0);
+    RowBlock block = open(index, number, read(index, number, number), 0);
     if (block.size() <= LARGEST_KEPT) {
       recent = new Recent(number, block.copy());
     }
@@ -107,18 +107,18 @@ final class TableReader {
   }
 
   /** Checks the block that was read into {@code stored}, from this offset on. */
-  private Block open(TableIndex index, int number, byte[] stored, int from) {
+  private RowBlock open(TableIndex index, int number, byte[] stored, int from) {
     int to = from + (int) (index.end(number) - index.end(number - 1)) - Integer.BYTES;
-    if (!Block.isIntact(stored, from, to)) {
+    if (!RowBlock.isIntact(stored, from, to)) {
       throw new CorruptSegmentException(
           "block " + number + " of " + header.table().name() + " fails its check");
     }
     long before = index.lastKey(number - 1);
     if (decompressor == null) {
-      return new Block(stored, from, to, before);
+      return new RowBlock(stored, from, to, before);
     }
     byte[] plain = TextCodec.decompress(stored, from, to, decompressor);
-    return new Block(plain, 0, plain.length, before);
+    return new RowBlock(plain, 0, plain.length, before);
   }
 
   private final class Cursor implements RowCursor {
@@ -127,7 +127,7 @@ final class TableReader {
     private TableIndex index;
     private int finalBlock;
     private int number;
-    private Block block;
+    private RowBlock block;
 
     /** Some blocks as they are stored, and their offset in the file. */
     private byte[] ahead = {};

@@ -62,7 +62,7 @@ final class TableWriter implements AutoCloseable {
     if (block.size() > 0 && block.size() + row.length > limit) {
       seal();
     }
-    Block.append(block, key - last, row);
+    RowBlock.append(block, key - last, row);
     keys.add(key);
     last = key;
   }
@@ -80,7 +80,7 @@ final class TableWriter implements AutoCloseable {
     byte[] bytes = index.toBytes();
     long indexStart = out.position();
     out.write(bytes);
-    int checksum = Block.crc(bytes, 0, bytes.length);
+    int checksum = RowBlock.crc(bytes, 0, bytes.length);
     return new TableHeader(
         table,
         keys.getLong(0),
@@ -119,7 +119,7 @@ final class TableWriter implements AutoCloseable {
     for (Sealed sealed : waiting) {
       byte[] stored = compressed ? compressor.compress(sealed.bytes) : sealed.bytes;
       out.write(stored);
-      out.next().fixed32(Block.crc(stored, 0, stored.length));
+      out.next().fixed32(RowBlock.crc(stored, 0, stored.length));
       index.fixed64(sealed.last).fixed32(stored.length + Integer.BYTES);
       blocks++;
     }

@@ -62,7 +62,7 @@ class SearchTest {
     add(2, "Somebody Else", Map.of());
     List<Hit> hits = corpus.publish().search(new Query(asked, null, Map.of(), 10)).join();
     assertThat(hits).extracting(hit -> hit.entity().name()).containsExactly(stored);
-    assertThat(hits.get(0).score() == Name.EXACT).isEqualTo(exact);
+    assertThat(hits.get(0).score() == SearchName.EXACT).isEqualTo(exact);
   }
 
   @ParameterizedTest
@@ -198,7 +198,7 @@ class SearchTest {
     }
     repeat(4, 777, "Wei Wang");
     SnapshotReader reader = corpus.publish();
-    for (Table table : List.of(Profile.TABLE, Namesakes.TABLE, Lexicon.TABLE, Bag.BRANCHES)) {
+    for (Table table : List.of(Profile.TABLE, Namesakes.TABLE, Lexicon.TABLE, Multiset.BRANCHES)) {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));

@@ -146,10 +146,10 @@ class SnapshotReaderTest {
         (id, members) -> {
           int score =
               members.stream()
-                  .mapToInt(m -> Name.of(query.name()).score(Name.of(m.name())))
+                  .mapToInt(m -> SearchName.of(query.name()).score(SearchName.of(m.name())))
                   .max()
                   .orElseThrow();
-          if (score != Name.NO_MATCH
+          if (score != SearchName.NO_MATCH
               && members.get(0).type() == query.type()
               && members.stream()
                   .anyMatch(m -> m.attrs().entrySet().containsAll(query.attrs().entrySet()))) {
@@ -278,10 +278,11 @@ class SnapshotReaderTest {
     }
   }
 
-  private static List<String> lines(int parts, Function<Slice, CompletableFuture<Chunk>> read) {
+  private static List<String> lines(
+      int parts, Function<HandleRange, CompletableFuture<Chunk>> read) {
     List<String> lines = new ArrayList<>();
     for (int part = 0; part < parts; part++) {
-      for (Slice slice = Slice.of(part, parts); slice != null; ) {
+      for (HandleRange slice = HandleRange.of(part, parts); slice != null; ) {
         Chunk chunk = read.apply(slice).join();
         assertThat(chunk.lines().length).isLessThan(150_000);
         new String(chunk.lines(), UTF_8).lines().forEach(lines::add);

@@ -14,7 +14,7 @@ import java.util.function.BiPredicate;
  *
  * @param words in the order of the spelling
  */
-record Name(List<String> words) {
+record SearchName(List<String> words) {
   /** The score of the very name that was asked for. Any other scores less. */
   static final int EXACT = 100;
 
@@ -38,12 +38,12 @@ record Name(List<String> words) {
           and of the"""
               .split("\\s+"));
 
-  static Name of(String spelling) {
-    List<String> words = Words.of(spelling);
+  static SearchName of(String spelling) {
+    List<String> words = SearchWords.of(spelling);
     if (words.isEmpty()) {
-      return new Name(List.of(spelling.replaceAll("\\s", "")));
+      return new SearchName(List.of(spelling.replaceAll("\\s", "")));
     }
-    return new Name(joinLegalForms(words.subList(0, Math.min(words.size(), MAX_WORDS))));
+    return new SearchName(joinLegalForms(words.subList(0, Math.min(words.size(), MAX_WORDS))));
   }
 
   /** "N.V." is "nv", while "J.R." before a surname stays two initials. */
@@ -78,7 +78,7 @@ record Name(List<String> words) {
   /** The words that carry the name: no initials or minor words, unless it has nothing else. */
   List<String> majorWords() {
     List<String> major = new ArrayList<>(words);
-    major.removeIf(Name::isMinor);
+    major.removeIf(SearchName::isMinor);
     return major.isEmpty() ? words : major;
   }
 
@@ -92,7 +92,8 @@ record Name(List<String> words) {
   }
 
   static boolean isMistypedMinor(String word) {
-    return MINOR.stream().anyMatch(minor -> minor.length() > 2 && Words.oneTypoApart(word, minor));
+    return MINOR.stream()
+        .anyMatch(minor -> minor.length() > 2 && SearchWords.oneTypoApart(word, minor));
   }
 
   /**
@@ -100,11 +101,11 @@ record Name(List<String> words) {
    * Words are paired off: equal ones first, then by a typo, then by an initial. Only one of the two
    * names may have major words left over.
    */
-  int score(Name other) {
+  int score(SearchName other) {
     Pairing pairing = new Pairing(words, other.words);
     int equal = pairing.pairOff(String::equals);
-    int typos = pairing.pairOff(Name::isTypo);
-    int initials = pairing.pairOff(Name::isInitial);
+    int typos = pairing.pairOff(SearchName::isTypo);
+    int initials = pairing.pairOff(SearchName::isInitial);
     int paired = equal + typos + initials;
     int myExtra = majorCount(words, pairing.mine);
     int theirExtra = majorCount(other.words, pairing.theirs);
@@ -118,7 +119,7 @@ record Name(List<String> words) {
   }
 
   private static boolean isTypo(String a, String b) {
-    return Math.min(a.length(), b.length()) > 1 && Words.oneTypoApart(a, b);
+    return Math.min(a.length(), b.length()) > 1 && SearchWords.oneTypoApart(a, b);
   }
 
   private static boolean isInitial(String a, String b) {

@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>It asks ICU about characters, never the JVM, whose Unicode grows with each release. A mention
  * that is filed on one JVM has to be found under the same words when it is taken out on another.
  */
-final class Words {
+final class SearchWords {
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
@@ -29,7 +29,7 @@ final class Words {
         Transliterator.getInstance("Russian-Latin/BGN; Any-Latin; Latin-ASCII");
   }
 
-  private Words() {}
+  private SearchWords() {}
 
   static List<String> of(String text) {
     List<String> words = new ArrayList<>();

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 
 /** An attribute that a search result shows, to tell an entity from its namesakes. */
-record Trait(String key, String value) {
+record Highlight(String key, String value) {
   /** How many an entity shows. */
   static final int SHOWN = 3;
 
@@ -30,37 +30,37 @@ record Trait(String key, String value) {
           "identifier",
           "address");
 
-  static final Comparator<Trait> ORDER =
-      Comparator.comparingInt(Trait::rank).thenComparing(Trait::key);
+  static final Comparator<Highlight> ORDER =
+      Comparator.comparingInt(Highlight::rank).thenComparing(Highlight::key);
 
   /** The most telling of a mention's attributes. */
-  static List<Trait> of(Map<String, String> attrs) {
-    List<Trait> traits = new ArrayList<>(SHOWN);
-    for (int i = 0; i < TELLING.size() && traits.size() < SHOWN; i++) {
-      offer(TELLING.get(i), attrs.get(TELLING.get(i)), traits);
+  static List<Highlight> of(Map<String, String> attrs) {
+    List<Highlight> highlights = new ArrayList<>(SHOWN);
+    for (int i = 0; i < TELLING.size() && highlights.size() < SHOWN; i++) {
+      offer(TELLING.get(i), attrs.get(TELLING.get(i)), highlights);
     }
     for (Map.Entry<String, String> attr : attrs.entrySet()) {
-      if (traits.size() < SHOWN && !TELLING.contains(attr.getKey())) {
-        offer(attr.getKey(), attr.getValue(), traits);
+      if (highlights.size() < SHOWN && !TELLING.contains(attr.getKey())) {
+        offer(attr.getKey(), attr.getValue(), highlights);
       }
     }
-    return traits;
+    return highlights;
   }
 
   /** Leaves out lists, and what is too long to take in at a glance. */
-  private static void offer(String key, String value, List<Trait> traits) {
+  private static void offer(String key, String value, List<Highlight> highlights) {
     if (value != null
         && key.length() + value.length() <= MAX_LENGTH
         && !value.isBlank()
         && value.indexOf(';') < 0) {
-      traits.add(new Trait(key, value));
+      highlights.add(new Highlight(key, value));
     }
   }
 
   /** Joins the candidates if there is room, or in place of a rarer value of the same attribute. */
-  void compete(List<Trait> candidates, LongUnaryOperator countOfTerm) {
+  void compete(List<Highlight> candidates, LongUnaryOperator countOfTerm) {
     for (int i = 0; i < candidates.size(); i++) {
-      Trait rival = candidates.get(i);
+      Highlight rival = candidates.get(i);
       if (rival.key.equals(key)) {
         if (!rival.equals(this)
             && countOfTerm.applyAsLong(term()) > countOfTerm.applyAsLong(rival.term())) {
@@ -84,24 +84,25 @@ record Trait(String key, String value) {
     return rank < 0 ? TELLING.size() : rank;
   }
 
-  static void write(List<Trait> traits, ByteWriter out) {
-    out.varint(traits.size());
-    for (Trait trait : traits) {
-      int rank = trait.rank();
+  static void write(List<Highlight> highlights, ByteWriter out) {
+    out.varint(highlights.size());
+    for (Highlight highlight : highlights) {
+      int rank = highlight.rank();
       out.varint(rank);
       if (rank == TELLING.size()) {
-        out.string(trait.key);
+        out.string(highlight.key);
       }
-      out.string(trait.value);
+      out.string(highlight.value);
     }
   }
 
-  static List<Trait> read(ByteReader in) {
-    List<Trait> traits = new ArrayList<>();
+  static List<Highlight> read(ByteReader in) {
+    List<Highlight> highlights = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       int rank = in.count();
-      traits.add(new Trait(rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
+      highlights.add(
+          new Highlight(rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
     }
-    return traits;
+    return highlights;
   }
 }

@@ -4,15 +4,15 @@ import coref.inference.stage.Sharding;
 import coref.model.BadInputException;
 
 /** The mentions whose handles lie from {@code first} to {@code last}, both included. */
-public record Slice(long first, long last) {
-  public static final Slice ALL = new Slice(0, Long.MAX_VALUE);
+public record HandleRange(long first, long last) {
+  public static final HandleRange ALL = new HandleRange(0, Long.MAX_VALUE);
 
   /**
-   * One of {@code parts} slices of about equal size, counted from 0.
+   * One of {@code parts} ranges of about equal size, counted from 0.
    *
    * @throws BadInputException if there is no such part
    */
-  public static Slice of(int part, int parts) {
+  public static HandleRange of(int part, int parts) {
     if (parts < 1 || parts > Sharding.BUCKETS) {
       throw new BadInputException("\"parts\" is " + parts + "; expected 1 to " + Sharding.BUCKETS);
     }
@@ -20,7 +20,7 @@ public record Slice(long first, long last) {
       throw new BadInputException("\"part\" is " + part + "; expected 0 to " + (parts - 1));
     }
     Sharding even = new Sharding(parts);
-    return new Slice(even.firstKey(part), even.lastKey(part));
+    return new HandleRange(even.firstKey(part), even.lastKey(part));
   }
 
   public boolean contains(long handle) {

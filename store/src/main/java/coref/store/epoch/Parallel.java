@@ -15,8 +15,8 @@ import java.util.concurrent.ThreadFactory;
  * Runs tasks on other threads as if the caller ran them: it gets their failures, and they its
  * interrupt.
  */
-final class Tasks {
-  private Tasks() {}
+final class Parallel {
+  private Parallel() {}
 
   static ThreadFactory daemons(String name) {
     return task -> {

@@ -14,7 +14,7 @@ import java.util.List;
 /**
  * A sorted multiset under one key of a table: items with a count and a few bytes of payload.
  *
- * <p>Nearly every bag is one short row. A large one grows into a B+ tree whose other nodes lie
+ * <p>Nearly every multiset is one short row. A large one grows into a B+ tree whose other nodes lie
  * beside the root in {@link #BRANCHES}, so that changing an item rewrites a few short rows however
  * hot the name or large the entity. Nodes are dropped when empty, and never joined.
  *
@@ -22,7 +22,7 @@ import java.util.List;
  * before, with two flags for whether a count other than 1 and a payload follow. In an inner node an
  * item is the least that its child may hold, and the count is the child's key.
  */
-final class Bag {
+final class Multiset {
   static final Table BRANCHES = new Table(32, "branches", Table.Kind.PACKED);
   static final byte[] NO_PAYLOAD = {};
 
@@ -43,7 +43,7 @@ final class Bag {
   private final List<Long> dropped = new ArrayList<>();
   private Node root;
 
-  Bag(Rows rows, Table table, long key) {
+  Multiset(Rows rows, Table table, long key) {
     this.rows = rows;
     this.table = table;
     this.key = key;
@@ -96,7 +96,7 @@ final class Bag {
     return count;
   }
 
-  /** Writes the rows that changed, to the shard that the bag was read from. */
+  /** Writes the rows that changed, to the shard that the multiset was read from. */
   void save(Shard shard) {
     dropped.forEach(branch -> shard.delete(BRANCHES, branch));
     dropped.clear();

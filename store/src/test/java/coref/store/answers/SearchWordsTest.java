@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.model.Hashes;
 import org.junit.jupiter.api.Test;
 
-final class WordsTest {
+final class SearchWordsTest {
   @Test
   void aLetterThatIsNewerThanTheJvmIsALetter() {
-    assertThat(Words.of("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
+    assertThat(SearchWords.of("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
   }
 
   /**
@@ -19,7 +19,8 @@ final class WordsTest {
   void theWordsOfATextNeverChange() {
     long hash = 0;
     for (int c = 0; c < 0x32400; c += 13) {
-      hash = Hashes.of(hash, Hashes.of(String.join(" ", Words.of("a" + Character.toString(c)))));
+      hash =
+          Hashes.of(hash, Hashes.of(String.join(" ", SearchWords.of("a" + Character.toString(c)))));
     }
     assertThat(hash).isEqualTo(508146568620227220L);
   }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** A few neighbouring rows of one table: the unit that is checked, and compressed. */
-final class Block {
+final class RowBlock {
   private final byte[] bytes;
   private final int end;
   private long key;
@@ -18,7 +18,7 @@ final class Block {
   private boolean tombstone;
 
   /** The block in this part of the bytes, whose keys all come after {@code before}. */
-  Block(byte[] bytes, int start, int end, long before) {
+  RowBlock(byte[] bytes, int start, int end, long before) {
     this.bytes = bytes;
     this.rowEnd = start;
     this.end = end;
@@ -46,8 +46,8 @@ final class Block {
   }
 
   /** Another reader of the rows that are left. */
-  Block copy() {
-    return new Block(bytes, rowEnd, end, key);
+  RowBlock copy() {
+    return new RowBlock(bytes, rowEnd, end, key);
   }
 
   int size() {

@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class BagTest {
+class MultisetTest {
   private static final Table TABLE = Profile.TABLE;
   private static final long KEY = 42;
 
@@ -28,21 +28,21 @@ class BagTest {
   private static void growAndEmpty(Shard shard, Random random) {
     TreeMap<Long, Long> expected = new TreeMap<>();
     for (int round = 0; round < 20 || !expected.isEmpty(); round++) {
-      Bag bag = new Bag(shard, TABLE, KEY);
+      Multiset multiset = new Multiset(shard, TABLE, KEY);
       for (int change = random.nextInt(2000); change > 0; change--) {
-        long item = (Bag.LIMIT - 1) / 20_000 * random.nextInt(20_001);
+        long item = (Multiset.LIMIT - 1) / 20_000 * random.nextInt(20_001);
         Long held =
             expected.ceilingKey(item) == null ? expected.floorKey(item) : expected.ceilingKey(item);
         boolean removes = held != null && random.nextInt(100) < (round < 20 ? 20 : 98);
         item = removes ? held : item;
         Long count = expected.merge(item, removes ? -1L : 1L, (a, b) -> a + b == 0 ? null : a + b);
-        assertThat(bag.add(item, removes ? -1 : 1, new byte[] {(byte) item}))
+        assertThat(multiset.add(item, removes ? -1 : 1, new byte[] {(byte) item}))
             .isEqualTo(count == null ? 0 : count);
       }
-      bag.save(shard);
-      long first = round % 2 == 0 ? 0 : random.nextLong(Bag.LIMIT);
+      multiset.save(shard);
+      long first = round % 2 == 0 ? 0 : random.nextLong(Multiset.LIMIT);
       List<Map.Entry<Long, Long>> found = new ArrayList<>();
-      new Bag(shard, TABLE, KEY)
+      new Multiset(shard, TABLE, KEY)
           .scan(
               first,
               (item, count, payload) ->
@@ -51,7 +51,7 @@ class BagTest {
     }
     List<Long> left = new ArrayList<>();
     shard.scan(TABLE, (key, row) -> left.add(key));
-    shard.scan(Bag.BRANCHES, (key, row) -> left.add(key));
+    shard.scan(Multiset.BRANCHES, (key, row) -> left.add(key));
     assertThat(left).isEmpty();
   }
 }
