@@ -37,6 +37,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
 - [Spark without a master](spark-without-a-master.md)
+- [Removing the squares, without cells](squares-without-cells.md)
 - [An outside check of the promises](an-outside-check.md)
 
 **Speed**

@@ -50,4 +50,4 @@ which at seven queries a second on each gateway would have put ZooKeeper into ne
 - The whole manifest is one znode, kept for the retention. It would reach ZooKeeper's limit of 16 MB at about 8,000 shards, and
   the voters' heaps much sooner if epochs are short.
 
-What ZooKeeper and the distributor really bore, up to 128 nodes, is in [climbing the ladder](climbing-the-ladder.md).
+What ZooKeeper and the distributor really bore, up to 128 nodes, is in [scale.csv](../bench/results/scale.csv).
