@@ -64,7 +64,7 @@ def _parser():
     local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
     local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
-    local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; large-epoch needs 3000 or more")
+    local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 

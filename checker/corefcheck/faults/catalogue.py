@@ -1,16 +1,15 @@
 """Every kind of fault by name, and the seeded choice among them."""
 
 import fnmatch
-from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
 
 from . import abuse, limping, operations, outages, security, storage
 
 
-class Kind(NamedTuple):
-    inject: Callable
-    needs: str = ""
+class Kind:
+    def __init__(self, inject, *needs):
+        self.inject = inject
+        self.needs = needs
 
 
 def _outages():
@@ -27,7 +26,7 @@ def _outages():
             name = f"{verb}-node" if role == "node" else f"{verb}-node-of-{role}"
             yield (
                 name,
-                Kind(partial(outages.outage, harm=harm, role=role), "namespaces" if harm in outages.CUTS else ""),
+                Kind(partial(outages.outage, harm=harm, role=role), *(["namespaces"] if harm in outages.CUTS else [])),
             )
     for moment in ("mid-round", "before-publishing", "after-publishing"):
         yield (
@@ -66,6 +65,7 @@ KINDS = {
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
     "power-loss-while-recovering": Kind(storage.power_loss_while_recovering, "loop devices"),
     "power-loss-while-refilling": Kind(storage.power_loss_while_refilling, "loop devices"),
+    "power-loss-after-large-epoch": Kind(operations.power_loss_after_large_epoch, "loop devices", "a larger --backlog"),
     "all-disks-full": Kind(storage.all_disks_full, "loop devices"),
     "full-disk": Kind(storage.full_disk, "loop devices"),
     "slow-disk": Kind(storage.slow_disk, "loop devices"),
@@ -89,14 +89,13 @@ def lacking(name, cluster):
     if not cluster.distributed and name not in FOR_ONE_PROCESS:
         return "a cluster"
     has = {
-        "": True,
         "namespaces": cluster.network.can_cut,
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
         "six nodes": len(cluster.nodes) >= 6,
     }
-    return None if has[KINDS[name].needs] else KINDS[name].needs
+    return next((need for need in KINDS[name].needs if not has[need]), None)
 
 
 def matching(patterns):

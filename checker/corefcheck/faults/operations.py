@@ -12,8 +12,9 @@ from urllib.parse import quote
 from ..clients.api import status_of
 from .moments import await_moment
 from .outages import cut_node, kill_node, pause_node
+from .storage import power_loss
 
-LARGE_EPOCH = 2500
+LARGE_EPOCH = 6000
 """Mentions for each shard."""
 REFIT_IN_STEPS = 12_000
 """A smaller corpus is refitted within one epoch."""
@@ -79,7 +80,7 @@ def _grow(scene, mentions):
     writers = scene.workload.writers
 
     def grown():
-        if scene.cluster.status().get("snapshot", {}).get("mentions", 0) >= mentions:
+        if _resolved(scene) >= mentions:
             return True
         writers.send(scene.holder("node").url, writers.new_batch(scene.rng, 1000))
         time.sleep(1)
@@ -89,17 +90,34 @@ def _grow(scene, mentions):
 
 
 def large_epoch(scene):
-    """A large epoch is run in another way than the small ones that steady clients bring about. A node is lost in it."""
-    writers, cluster = scene.workload.writers, scene.cluster
-    batches = [writers.new_batch(scene.rng, 1000) for _ in range(cluster.shards * LARGE_EPOCH // 1000)]
+    """A node is lost in an epoch far larger than those that steady clients bring about."""
     node = scene.holder(scene.rng.choice(["distributor", "node", "node"]))
-    harm = scene.rng.choice([kill_node, pause_node, *([cut_node] if cluster.network.can_cut else [])])
-    await_moment(scene, "mid-round")  # They all arrive during one epoch, and so make the next.
-    with ThreadPoolExecutor(len(cluster.nodes)) as pool:
-        list(pool.map(writers.send, itertools.cycle(n.url for n in cluster.nodes), batches))
+    harm = scene.rng.choice([kill_node, pause_node, *([cut_node] if scene.cluster.network.can_cut else [])])
+    _burst(scene, LARGE_EPOCH // 2)
     time.sleep(scene.rng.uniform(0.5, 5))
     with harm(scene, node, None), scene.fault([node], what=harm.__name__):
         scene.outlast(node)
+
+
+def power_loss_after_large_epoch(scene):
+    """Large segments take another way to the disk than small ones."""
+    wanted = _resolved(scene) + _burst(scene, LARGE_EPOCH)
+    scene.expect("the large epoch is published", lambda: _resolved(scene) >= wanted)
+    power_loss(scene, moment="any")
+
+
+def _burst(scene, for_each_shard):
+    """Sends so many new mentions at once, and returns how many were acknowledged."""
+    writers, nodes = scene.workload.writers, scene.cluster.nodes
+    batches = [writers.new_batch(scene.rng, 1000) for _ in range(scene.cluster.shards * for_each_shard // 1000)]
+    await_moment(scene, "mid-round")  # They all arrive during one epoch, and so make the next.
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        answers = pool.map(writers.send, itertools.cycle(node.url for node in nodes), batches)
+        return 1000 * sum(answer["status"] == 200 for answer in answers)
+
+
+def _resolved(scene):
+    return scene.cluster.status().get("snapshot", {}).get("mentions", 0)
 
 
 def ingest_command_and_kill(scene):
