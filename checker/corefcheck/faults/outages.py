@@ -84,8 +84,9 @@ def outage(scene, harm, role, moment=None):
     leading = scene.leading_roles(node)
     length = scene.rng.choices(["brief", "usual", "long"], [0 if moment else 15, 70, 15])[0]
     brief = length == "brief"
-    # A long one ends at about the time when the node is given up for lost, or after.
-    seconds = {"brief": scene.rng.uniform(0.5, 6), "usual": 0, "long": scene.rng.uniform(30, 45)}[length]
+    # A usual one outlasts the node's ZooKeeper sessions, however fast the others move on. A long one ends at about
+    # the time when the node is given up for lost, or after.
+    seconds = scene.rng.uniform(*{"brief": (0.5, 6), "usual": (10, 12), "long": (30, 45)}[length])
     notes = {"roles": leading, "moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
     if harm in CUTS:
         notes.update(minority=[node], under_three=[node])
