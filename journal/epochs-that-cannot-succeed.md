@@ -27,10 +27,29 @@ One finding was a poor answer rather than none. Companies that came after the pe
 weights fitted to no company: B-cubed precision 0.90 on 21,000 generated ones, against 0.98 with a
 fit. The growth of either type now calls for a refit.
 
-## What is left
+## Passes
 
 The backlog bounds the mentions of an epoch, but not where they go, nor what they set off. A full
-backlog of conflicts under one id goes to one shard. When two giants merge, each mention that moved
-reports to one home. A short revision of a long body holds the long one in memory. With enough of
-any of these, only a larger heap lets the epoch through. The general cure would be to take a cut in
-several passes before publishing it. It is not built.
+backlog of bodies under one id goes to one shard, which a feed with a wrongly mapped id column would
+do on its first day. A short revision of a long body holds the long one in memory.
+
+We weighed three cures on paper. *Spreading the losing bodies* over the shards needs two more
+exchanges, and mends only the first case. *Taking a smaller share after each failed attempt* mends
+everything, but an executor that ran out of memory looks like one that was cut off, so each outage
+would have been followed by an epoch of very many passes. So the stages *count*: `Read` sees a shard
+that is sent 64 MiB more than its share before that shard fetches it, and `Admit` stops when it has
+replaced as much. The cut is then halved, each half is resolved and written, and only the last
+snapshot is published. An ordinary epoch pays nothing.
+
+## A refit that never ended
+
+A refit that was due waited for an epoch without mentions, so as not to fit in the middle of a load.
+Under steady ingest there is none, and the snapshots said `settled: false` for good. A request was
+forgotten in the same way if its distributor died. The independent checker found it: 136 epochs in 215
+seconds, all unsettled. Now the request is part of the snapshot, and a lull is two epochs in a row that add
+1% or less. Two, because one empty epoch had started a refit while a load's feeds were backing off.
+
+## What is left
+
+Nothing bounds the offers that one entity receives, except the key index's caps. An entity's exact
+summary has to fit a heap, and it grows with the entity's distinct values.
