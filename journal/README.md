@@ -19,6 +19,13 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Refitting without stopping](refit-beside-the-epochs.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
 
+**Analysts**
+
+- [Decisions that hold by construction](decisions.md)
+- [Making and revoking in order, without a clock](ordering-rulings.md)
+- [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
+- [A feed of changes that rides on the directory](the-feed-of-changes.md)
+
 **Storage**
 
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)

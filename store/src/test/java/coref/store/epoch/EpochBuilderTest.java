@@ -2,10 +2,13 @@ package coref.store.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
+import coref.model.Decision;
 import coref.model.Mention;
+import coref.model.factors.Ties;
 import coref.store.Batch;
 import coref.store.Manifest;
 import coref.store.Segment;
@@ -69,6 +72,20 @@ final class EpochBuilderTest {
     assertThat(snapshot.epoch()).isEqualTo(2);
     assertThat(snapshot.resolution().mentions()).isEqualTo(800);
     assertThat(resolved()).hasSize(800).allMatch(mention -> mention.revision() == 1);
+  }
+
+  @Test
+  void aFloodOfRulingsIsTakenInPassesAndTheLastOnEachDecisionHolds() throws IOException {
+    build(12, i -> mention("m" + i, "Maria " + i, null, 0));
+    for (int ticket = 1; ticket <= 15; ticket++) {
+      Decision decision = new Decision(Decision.Kind.SAME, "m11", "m" + ticket % 10);
+      Ruling ruling = new Ruling(decision, ticket > 10, new Ruling.Signature(ticket, 0, "", ""));
+      local.storage.log().appender().append(Batch.of(ruling)).join();
+    }
+    build(0, i -> null);
+    assertThat(passes).isGreaterThan(4);
+    assertThat(snapshot.resolution().decisions()).isEqualTo(5);
+    assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
   }
 
   private static Mention mention(String id, String name, String context, long revision) {
