@@ -47,9 +47,9 @@ which each of the two parts also stayed whole, so that one decision mended all o
 We expected the second start, with the old entity in pieces, to matter much more: from the intact one,
 the second mention of a "different" sits alone, and no single move brings it its kin. It costs a few
 lines and finds a better score, so it stays. In the other cases we take it that the model does prefer
-to move the one mention; the analyst then decides again. Further rounds bought nothing, and made an
-epoch with one decision 20 to 27 stages long. With one round it has 15 to 19, and takes 0.15 to 0.4 s, also
-in the giant (1.2 s for the first after a start).
+to move the one mention; the analyst then decides again. Further rounds bought nothing. With them
+(at `b84db58`) an epoch with one decision had 20 to 27 stages. With one round it has 15 to 19, and takes
+0.15 to 0.4 s, also in the giant (1.2 s for the first after a start).
 
 **What failed.** The first version (`02f30ee`) had no limits. A chain through 30,000 random mentions
 made epochs of up to 36 s, all on one worker and growing with the chain, so some chain would have
@@ -69,6 +69,6 @@ EPYC VM, and `coref bench --url URL --total-cores 8 --mentions 1000000 --days 10
 | ten days, seconds | 16.0 (15.5 to 16.3) | 16.5 (15.7 to 17.1) |
 | the service's CPU seconds, base included | 360 (339 to 380) | 354 (352 to 371) |
 
-Three runs cannot tell those apart, nor rule out 3%. An epoch that does have decisions runs 6 to 11
+Three runs cannot tell those apart, nor rule out 3%. An epoch that does have decisions runs about 7 to 11
 more stages, and where analysts are at work that is every epoch. The first of them could ride on the
 search's own; that is not built.
