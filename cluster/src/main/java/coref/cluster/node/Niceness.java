@@ -2,13 +2,19 @@ package coref.cluster.node;
 
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
-import java.io.File;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a process give way to the node's server, so that queries go first. One that resolves does
- * so only after its first epoch: starting and compiling behind a busy server takes minutes, and
- * without privileges there is no way back.
+ * Makes the threads that compute give way to the node's server, so that queries go first. Those
+ * that only pass messages keep their priority: they need little of the core, and a stage waits for
+ * a dozen of them in a row.
+ *
+ * <p>A process does so only after its first epoch: starting and compiling behind a busy server
+ * takes minutes, and without privileges there is no way back.
  */
 public enum Niceness {
   /** Every stage waits for it, so it goes before the executor. */
@@ -18,6 +24,12 @@ public enum Niceness {
   EXECUTOR(10);
 
   private static final int PRIO_PROCESS = 0;
+  private static final int THIS_THREAD = 0;
+
+  /** Where Linux lists them. Only there has each thread a priority of its own. */
+  private static final Path THREADS = Path.of("/proc/self/task");
+
+  private static final ThreadLocal<Boolean> ASSUMED = ThreadLocal.withInitial(() -> false);
 
   private final int value;
 
@@ -25,18 +37,46 @@ public enum Niceness {
     this.value = value;
   }
 
-  /** Applies to this process's threads, and those that they start. Failure costs only speed. */
+  /**
+   * Applies to this thread, those that it starts, and the JVM's optimizing compiler and garbage
+   * collector. Failure costs only speed.
+   */
   public void assume() {
-    // On Linux each thread has its own. Elsewhere 0 names the whole process.
-    String[] threads = new File("/proc/self/task").list();
+    if (ASSUMED.get()) {
+      return;
+    }
+    ASSUMED.set(true);
     try {
-      var setPriority =
-          NativeLibrary.getInstance(Platform.C_LIBRARY_NAME).getFunction("setpriority");
-      for (String thread : threads == null ? new String[] {"0"} : threads) {
-        setPriority.invokeInt(new Object[] {PRIO_PROCESS, Integer.parseInt(thread), value});
+      applyTo(THIS_THREAD);
+      if (Files.isDirectory(THREADS)) {
+        applyToJvm();
       }
-    } catch (LinkageError e) {
+    } catch (IOException | LinkageError e) {
       LoggerFactory.getLogger(Niceness.class).warn("Cannot give way to queries: {}", e.toString());
     }
+  }
+
+  private void applyToJvm() throws IOException {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
+      for (Path thread : threads) {
+        if (nameOf(thread).matches("C2 Compiler.*|VM Thread")) {
+          applyTo(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    }
+  }
+
+  private static String nameOf(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).strip();
+    } catch (IOException endedMeanwhile) {
+      return "";
+    }
+  }
+
+  private void applyTo(int thread) {
+    NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
+        .getFunction("setpriority")
+        .invokeInt(new Object[] {PRIO_PROCESS, thread, value});
   }
 }

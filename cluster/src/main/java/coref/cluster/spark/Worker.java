@@ -25,7 +25,7 @@ final class Worker {
   private final WritesCache cache = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
   private final Supplier<SparkShuffle> files =
       Suppliers.memoize(() -> new SparkShuffle(SparkEnv.get()));
-  private boolean warm;
+  private volatile boolean warm;
 
   private Worker(String node, Site site, StallGuard stallGuard) {
     this.node = node;
@@ -51,6 +51,9 @@ final class Worker {
       if (files.get().advanceTo(shuffle)) {
         forgetEpoch();
       }
+      if (warm) {
+        Niceness.EXECUTOR.assume();
+      }
       Exchange exchange = new Exchange(files.get(), cache, shuffle, task.taskAttemptId());
       return exchange.commit(work.run(order, site, exchange));
     } catch (UndeliveredException e) {
@@ -66,10 +69,7 @@ final class Worker {
   /** After a large epoch the heap shrinks, which takes a collection. */
   private synchronized void forgetEpoch() {
     long freed = cache.clear();
-    if (freed > 0 && !warm) {
-      warm = true;
-      Niceness.EXECUTOR.assume();
-    }
+    warm |= freed > 0;
     if (freed > Runtime.getRuntime().maxMemory() / 16) {
       System.gc();
     }
