@@ -31,7 +31,7 @@ final class CompactionBench {
   private static final int SCALE = 16;
   private static final int ROW_BYTES = 170;
   private static final Table KEPT = new Table(0, "kept", Table.Kind.PACKED);
-  private static final Table CHURNED = new Table(1, "churned", Table.Kind.PACKED);
+  private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
 
   private final LocalSite local;
   private final Compactor.Limits limits;
