@@ -104,13 +104,17 @@ final class LocalCopy implements Bytes {
 
   /** Gives up a fetched file once the blob is here, as when the node's bookie has caught up. */
   synchronized void preferTheBlob() throws IOException {
-    if (!closed && file != null && file.path().equals(cached) && seemsHere(segment, blobs)) {
+    if (!closed && file != null && !readsTheBlob() && seemsHere(segment, blobs)) {
       FileBytes blob = openBlob();
       if (blob != null) {
         use(blob);
         Files.deleteIfExists(cached);
       }
     }
+  }
+
+  boolean readsTheBlob() {
+    return file != null && !file.path().equals(cached);
   }
 
   boolean isDeleted() {

@@ -239,6 +239,7 @@ public final class SegmentFolder implements AutoCloseable {
       }
       closeIdle(SWEEPS_UNTIL_CLOSED);
       wanted = new HashSet<>(uses.keySet());
+      wanted.removeIf(file -> uses.get(file).copy.readsTheBlob());
       wanted.addAll(writing);
       copies = uses.values().stream().map(use -> use.copy).toList();
     }

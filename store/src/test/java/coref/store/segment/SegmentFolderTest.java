@@ -182,9 +182,10 @@ final class SegmentFolderTest {
   void aBlobOnThisNodeIsReadInPlaceAndACopyStandsInOnlyWhileItIsBad(@TempDir Path here)
       throws IOException {
     blobs.here = here;
-    Path blob = Files.move(file, here.resolve("1"));
+    Path blob = Files.copy(file, here.resolve("1"));
     try (ShardView view = folder.open(stack)) {
       requireEveryRow(view);
+      sweep(folder);
       assertThat(path).isEmptyDirectory();
 
       Files.setLastModifiedTime(Files.write(blob, new byte[10]), FileTime.fromMillis(1000));
