@@ -7,6 +7,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
+- [Namesakes with serial numbers](serial-numbers.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
 - [Making the rivals strong](strong-rivals.md)
 
@@ -50,6 +51,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 **Speed**
 
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
+- [The cost of a score](the-cost-of-a-score.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)

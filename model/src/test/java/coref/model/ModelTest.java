@@ -65,6 +65,7 @@ class ModelTest {
           """
           Zenith International Limited | ZENITH INTL LTD.
           Zenith Solar B.V.            | Zenith Solar
+          Zenith Solar B.V. (NL)       | Zenith Solar BV - Hengelo
           Zenith & Sons Ltd            | The Zenith and Sons Limtied
           Gist-Brocades N.V.           | Gistbrocades NV
           Vostok LLC                   | ООО Восток

@@ -34,7 +34,7 @@ public final class FieldValues {
   private static final int MOST_TOKENS = 48;
 
   /** A lighter token is not worth its bytes. */
-  private static final int LIGHTEST = Value.units(0.25);
+  private static final int LIGHTEST = Value.units(0.375);
 
   private final long[] tokens;
   private final FieldWeights learned;
@@ -56,7 +56,7 @@ public final class FieldValues {
     evidence = new double[tokens.length];
     double discount = learned.hit() + (field.shape() == Field.Shape.TEXT ? TOPIC : 0);
     for (int t = 0; t < tokens.length; t++) {
-      rarities[t] = weights.rarities().get(tokens[t], learned.unlisted());
+      rarities[t] = weights.rarities().get(tokens[t], learned.unlisted(tokens[t]));
       evidence[t] = learned.trust() * Math.max(0, rarities[t] - discount);
     }
     if (tokens.length > MOST_TOKENS) {
@@ -125,7 +125,8 @@ public final class FieldValues {
   private void addTo(LongArrayList entries, double independent, double commonBelow) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
-    if (Value.units(miss) > 0) {
+    miss = Value.units(miss) >= LIGHTEST ? miss : 0;
+    if (miss > 0) {
       entries.add((long) learned.number() << 32 | Value.units(miss));
     }
     double perNat = (independent * worth + miss) / sum;

@@ -2,12 +2,14 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.features.Field;
 
 /**
  * What was learned about one key. Weights are in nats.
  *
  * @param number from 1, or 0 for a key that the fit did not see
- * @param unlisted the rarity of a value that is too rare to be listed
+ * @param unlisted the rarity of a word or a part that is too rare to be listed
+ * @param unlistedWhole the same of a {@linkplain Field#isWhole whole value}
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
  * @param miss the cost of its not being there
  * @param trust from 0, for what belongs to the filing and not the entity, such as its date, to 1
@@ -15,7 +17,17 @@ import coref.model.ByteWriter;
  *     city adds nothing to a postcode
  */
 public record FieldWeights(
-    int number, double unlisted, double hit, double miss, double trust, double[] given) {
+    int number,
+    double unlisted,
+    double unlistedWhole,
+    double hit,
+    double miss,
+    double trust,
+    double[] given) {
+  double unlisted(long token) {
+    return Field.isWhole(token) ? unlistedWhole : unlisted;
+  }
+
   /** The most that this field adds to another. */
   double given(FieldWeights other) {
     return other.number < given.length ? given[other.number] : Double.MAX_VALUE;
@@ -23,14 +35,15 @@ public record FieldWeights(
 
   void writeTo(ByteWriter out) {
     out.varint(number).varint(given.length);
-    write(out, unlisted, hit, miss, trust);
+    write(out, unlisted, unlistedWhole, hit, miss, trust);
     write(out, given);
   }
 
   static FieldWeights read(ByteReader in) {
     int number = in.count();
     double[] given = new double[in.items()];
-    FieldWeights weights = new FieldWeights(number, next(in), next(in), next(in), next(in), given);
+    FieldWeights weights =
+        new FieldWeights(number, next(in), next(in), next(in), next(in), next(in), given);
     for (int i = 0; i < given.length; i++) {
       given[i] = next(in);
     }

@@ -17,6 +17,9 @@ public record Keys(
 
   private static final int TOKENS = 4;
 
+  /** In a vast corpus fewer of a name's keys are of use, and further values take their place. */
+  private static final int MOST_TOKENS = 6;
+
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
 
@@ -51,10 +54,12 @@ public record Keys(
   /** The most useful first. */
   public long[] all() {
     NameKeys named = name.keys(weights);
-    int[] tokens = circumstances.heaviest(TOKENS);
+    int[] tokens = circumstances.heaviest(MOST_TOKENS);
     Few keys = new Few();
     keys.add(named.wholeKey);
-    keys.add(named.clanKey);
+    if (!named.crowded) {
+      keys.add(named.clanKey);
+    }
     if (identifier != null) {
       keys.add(Kind.IDENTIFIER.key(identifier.fingerprint, 0, weights));
     }
@@ -63,8 +68,9 @@ public record Keys(
       keys.add(Kind.DATE.key(birthDate.month(), named.clan, weights));
       keys.add(Kind.DATE.key(birthDate.fingerprint, with, weights));
     }
-    for (int token : tokens) {
-      keys.add(Kind.VALUE.key(token, Token.isCommon(token) ? named.clan : 0, weights));
+    int first = named.crowded ? tokens.length : Math.min(TOKENS, tokens.length);
+    for (int t = 0; t < first; t++) {
+      keys.add(Kind.VALUE.key(tokens[t], Token.isCommon(tokens[t]) ? named.clan : 0, weights));
     }
     if (tokens.length > 0 && Token.isCommon(tokens[0])) {
       keys.add(Kind.VALUE.key(tokens[0], 0, weights));
@@ -73,9 +79,9 @@ public record Keys(
       keys.add(key);
     }
     keys.add(named.beginningKey);
-    for (int token : tokens) {
-      if (Token.isCommon(token)) {
-        keys.add(Kind.VALUE.key(token, named.other, weights));
+    for (int t = 0; t < first; t++) {
+      if (Token.isCommon(tokens[t])) {
+        keys.add(Kind.VALUE.key(tokens[t], named.other, weights));
       }
     }
     return keys.toArray();

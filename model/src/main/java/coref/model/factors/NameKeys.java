@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
+  /** In nats: a key that more than some fifty entities hold hardly ever finds the right one. */
+  private static final double CROWDED = 4;
+
   final Weights weights;
   final long wholeKey;
 
@@ -18,6 +21,9 @@ final class NameKeys {
 
   /** The clan's key: with the first initial, unless the clan is rare. */
   final long clanKey;
+
+  /** Whether too many hold that key. */
+  final boolean crowded;
 
   /** The other word with the clan's first letters, for when the rest of those are mistyped. */
   final long beginningKey;
@@ -47,6 +53,8 @@ final class NameKeys {
         rare || !person
             ? Kind.WORD.key(clan, 0, weights)
             : Kind.INITIAL.key(clan, name.first().charAt(0), weights);
+    double nats = TraitValues.word(clanWord, weights) + (person ? TraitValues.INITIAL : 0);
+    crowded = nats < weights.unique() - CROWDED;
     wholeKey = wholeKey(name, weights);
   }
 

@@ -14,7 +14,7 @@ public final class TraitValues {
   private static final double FURTHER_WORDS = 0.15;
 
   /** The rarity of an initial that is not listed. */
-  private static final double INITIAL = 3;
+  static final double INITIAL = 3;
 
   /** Keeps a word that every entity has from dividing by zero. */
   private static final double LEAST = 0.01;

@@ -60,7 +60,9 @@ public record Weights(
   /** A key that the fit never saw is evidence, but never enough by itself. */
   FieldWeights field(String key) {
     FieldWeights field = fields.get(key);
-    return field != null ? field : new FieldWeights(0, unique() / 2, 1, 0, 1, new double[0]);
+    return field != null
+        ? field
+        : new FieldWeights(0, unique() / 2, unique() / 2, 1, 0, 1, new double[0]);
   }
 
   public void writeTo(ByteWriter out) {

@@ -20,11 +20,16 @@ public record Field(String key, Shape shape, long[] tokens) {
 
   /** The token that stands for a word under a key. */
   public static long token(String key, String word) {
-    return token(key, WordBuffer.hash(word));
+    return token(key, WordBuffer.hash(word), false);
   }
 
-  static long token(String key, long hash) {
-    return Hashes.of(key.hashCode(), hash);
+  static long token(String key, long hash, boolean whole) {
+    return Hashes.of(key.hashCode(), hash) << 1 | (whole ? 1 : 0);
+  }
+
+  /** Whether a token stands for a whole value, or a house. Those are far rarer than mere words. */
+  public static boolean isWhole(long token) {
+    return (token & 1) == 1;
   }
 
   public boolean has(long token) {

@@ -24,7 +24,7 @@ final class FieldReader {
 
   private final WordBuffer words = new WordBuffer();
 
-  /** The hashes of the parts of the field that is being read. */
+  /** The hashes of the parts of the field that is being read, odd if {@link Field#isWhole}. */
   private long[] parts = new long[16];
 
   private int count;
@@ -39,7 +39,7 @@ final class FieldReader {
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
       if (words.length(i) > 1 && !contains(own, own.length, hash)) {
-        add(hash);
+        addPart(hash);
       }
     }
     return finish("context", Shape.TEXT);
@@ -76,8 +76,10 @@ final class FieldReader {
         spelled += words.length(i) > 1 ? hash : 0;
         longWords += words.length(i) > 1 ? 1 : 0;
       }
-      if (words.count() > 0) {
-        add(longWords > 1 ? spelled : all);
+      if (words.count() == 1) {
+        addPart(words.hash(0)); // As a list of that one item, which has no semicolon, would give.
+      } else if (words.count() > 1) {
+        addWhole(longWords > 1 ? spelled : all);
       }
     }
   }
@@ -85,15 +87,15 @@ final class FieldReader {
   private void addWholeAndWords(String value) {
     words.read(value, MOST_WORDS);
     for (int i = 0; i < words.count(); i++) {
-      add(words.hash(i));
+      addPart(words.hash(i));
     }
     int length = words.length();
     if (words.count() > 1) {
-      add(words.hash(0, length));
+      addWhole(words.hash(0, length));
     } else if (length >= 6) {
       // A typo leaves one half intact.
-      add(words.hash(0, length / 2) + FIRST_HALF);
-      add(words.hash(length / 2, length) + SECOND_HALF);
+      addPart(words.hash(0, length / 2) + FIRST_HALF);
+      addPart(words.hash(length / 2, length) + SECOND_HALF);
     }
   }
 
@@ -108,12 +110,12 @@ final class FieldReader {
       }
       if (afterNumber) {
         long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
-        parts[count - 1] = Hashes.of(parts[count - 1], beginning);
+        parts[count - 1] = Hashes.of(parts[count - 1], beginning) | 1;
       }
       if (count == MOST_PARTS) {
         return;
       }
-      add(hash);
+      addPart(hash);
       afterNumber = words.hasDigit(i);
     }
   }
@@ -122,7 +124,7 @@ final class FieldReader {
   private void addPostcode(String value) {
     addEnd(value, Integer.MAX_VALUE);
     if (words.length() >= 5) {
-      add(words.hash(0, words.length() - 2));
+      addPart(words.hash(0, words.length() - 2));
     }
   }
 
@@ -130,8 +132,16 @@ final class FieldReader {
   private void addEnd(String value, int characters) {
     int length = words.read(value, Words.MOST_JOINED).length();
     if (length > 0) {
-      add(words.hash(Math.max(0, length - characters), length));
+      addWhole(words.hash(Math.max(0, length - characters), length));
     }
+  }
+
+  private void addPart(long hash) {
+    add(hash << 1);
+  }
+
+  private void addWhole(long hash) {
+    add(hash << 1 | 1);
   }
 
   private void add(long part) {
@@ -144,7 +154,7 @@ final class FieldReader {
   private Field finish(String key, Shape shape) {
     int distinct = 0;
     for (int i = 0; i < count; i++) {
-      long token = Field.token(key, parts[i]);
+      long token = Field.token(key, parts[i] >>> 1, (parts[i] & 1) == 1);
       if (!contains(parts, distinct, token)) {
         parts[distinct++] = token;
       }

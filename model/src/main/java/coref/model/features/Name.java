@@ -100,7 +100,19 @@ public record Name(List<String> words, String qualifier, String gender) {
     // In "Thales B.V., Hengelo" the town is no part of the name.
     int comma = text.indexOf(',');
     Name before = comma < 0 ? null : ofCompanyWords(text.substring(0, comma));
-    return before != null && before.qualifier != null ? before : ofCompanyWords(text);
+    return before != null && before.qualifier != null ? before : withoutRemark(text);
+  }
+
+  /** "Thales B.V. (NL)" ends at its legal form, and "Thales Corp. (UK) Ltd" does not. */
+  private static Name withoutRemark(String text) {
+    int remark = Math.max(text.indexOf('('), text.indexOf(" - "));
+    if (remark > 0 && companiesIn(text.substring(remark)) == 0) {
+      Name before = ofCompanyWords(text.substring(0, remark));
+      if (before.qualifier != null) {
+        return before;
+      }
+    }
+    return ofCompanyWords(text);
   }
 
   private static Name ofCompanyWords(String text) {

@@ -4,6 +4,8 @@ import coref.model.factors.Marks;
 import coref.model.factors.Rarities;
 import coref.model.features.Features;
 import coref.model.features.Field;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +25,14 @@ final class Census {
   private static final int MOST_KEYS = 50;
 
   private static final int MOST_LISTED_PER_KEY = 10_000;
+
+  /**
+   * The rarity of what is not listed. Pooled, a key's words would make its whole values seem
+   * common.
+   */
+  record Unlisted(double part, double whole) {
+    static final Unlisted UNKNOWN = new Unlisted(0, 0);
+  }
 
   /** The values of one key. */
   private static final class Column {
@@ -50,7 +60,7 @@ final class Census {
 
   private final Map<String, Column> columns = new HashMap<>();
   private final Rarities rarities = new Rarities();
-  private final Map<String, Double> unlisted = new LinkedHashMap<>();
+  private final Map<String, Unlisted> unlisted = new LinkedHashMap<>();
 
   Census(List<List<Observation>> entities, boolean person) {
     for (int e = 0; e < entities.size(); e++) {
@@ -70,8 +80,13 @@ final class Census {
     return rarities;
   }
 
-  /** For each key, the commonest first: the rarity of a value that is not listed. */
-  Map<String, Double> unlisted() {
+  double rarity(String key, long token) {
+    Unlisted rest = unlisted.getOrDefault(key, Unlisted.UNKNOWN);
+    return rarities.get(token, Field.isWhole(token) ? rest.whole : rest.part);
+  }
+
+  /** By key, the commonest first. */
+  Map<String, Unlisted> unlisted() {
     return unlisted;
   }
 
@@ -113,14 +128,20 @@ final class Census {
             rarities.put(token, StrictMath.log(column.entities / ((holders >> 32) - 1.0)));
           }
         });
-    // Good-Turing: how many other entities of the sample have one entity's unlisted value.
+    unlisted.put(
+        column.key, new Unlisted(unlisted(column, least, false), unlisted(column, least, true)));
+  }
+
+  /** By Good-Turing: how many other entities of the sample have one entity's unlisted value. */
+  private static double unlisted(Column column, long least, boolean whole) {
     double others = 1;
     double held = 2;
-    for (long count : counts) {
+    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(column.holders)) {
+      long count = Field.isWhole(entry.getLongKey()) == whole ? entry.getLongValue() >> 32 : 0;
       held += count < least ? count : 0;
       others += count <= least ? count * (count - 1) : 0;
     }
     others = Math.min(others / held, least - 1);
-    unlisted.put(column.key, StrictMath.log((column.entities + Fit.UNSEEN_ENTITIES) / others));
+    return StrictMath.log((column.entities + Fit.UNSEEN_ENTITIES) / others);
   }
 }

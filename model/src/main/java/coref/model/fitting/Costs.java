@@ -29,8 +29,11 @@ final class Costs {
 
   private static final double RIVALRY = 2;
 
-  /** For what tells little: a legal form, or a family name where the given name agrees. */
+  /** For a family name where the given name agrees, which tells little. */
   private static final double MINOR = 0.3;
+
+  /** A legal form tells less still: companies change theirs, and clerks guess. */
+  private static final double LEGAL_FORM = 0.22;
 
   private static final double PROOF = 4;
   private static final int MENTIONS_TO_WEIGH = 2000;
@@ -108,7 +111,7 @@ final class Costs {
     if (trait == Trait.IDENTIFIER) {
       return lookalikes.identifying();
     }
-    return trait == Trait.QUALIFIER && !weights.person() ? MINOR : 1;
+    return trait == Trait.QUALIFIER && !weights.person() ? LEGAL_FORM : 1;
   }
 
   private double surcharge(Relation relation) {

@@ -1,7 +1,6 @@
 package coref.model.fitting;
 
 import coref.model.factors.FieldWeights;
-import coref.model.factors.Rarities;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -63,7 +62,8 @@ final class FieldFit {
     }
     return new FieldWeights(
         number,
-        census.unlisted().get(key),
+        census.unlisted().get(key).part(),
+        census.unlisted().get(key).whole(),
         -StrictMath.log(steady),
         -MISS * StrictMath.log(Math.max(LEAST_MISSES, 1 - steady)),
         Math.min(1, steady / TRUSTED),
@@ -92,8 +92,9 @@ final class FieldFit {
           double all = 0.001;
           double found = 0;
           for (long token : field.tokens()) {
-            all += rarity(field, token);
-            found += holders.get(token) > 1 ? rarity(field, token) : 0;
+            double rarity = census.rarity(field.key(), token);
+            all += rarity;
+            found += holders.get(token) > 1 ? rarity : 0;
           }
           double vote = Fit.vote(present[number]);
           trials[number] += vote;
@@ -133,20 +134,14 @@ final class FieldFit {
   }
 
   private long rarest(Field field) {
-    double unlisted = census.unlisted().getOrDefault(field.key(), 0.0);
     long rarest = 0;
     double highest = -1;
     for (long token : field.tokens()) {
-      double rarity = census.rarities().get(token, unlisted);
+      double rarity = census.rarity(field.key(), token);
       rarest = rarity > highest || (rarity == highest && token < rarest) ? token : rarest;
       highest = Math.max(highest, rarity);
     }
     return rarest;
-  }
-
-  private double rarity(Field field, long token) {
-    Rarities rarities = census.rarities();
-    return rarities.get(token, census.unlisted().getOrDefault(field.key(), 0.0));
   }
 
   private int number(Field field) {

@@ -87,7 +87,10 @@ record Lookalikes(double strictness, double identifying) {
     return 1 / (1 + ratio * ratio);
   }
 
-  /** Pairs each mention with one before it that has the same clan and a rare value in common. */
+  /**
+   * Pairs each mention with one before it that has the same clan and a rare value in common, or
+   * failing that a rare word, which strangers share more often.
+   */
   private static void forEachPair(
       List<Observation> sample,
       Weights weights,
@@ -101,11 +104,15 @@ record Lookalikes(double strictness, double identifying) {
       }
       long clan = Hashes.of(one.name().clan(weights.person()));
       Features other = null;
+      boolean byWhole = false;
       for (Field field : one.fields()) {
         for (long token : field.tokens()) {
           if (weights.rarities().get(token, Double.MAX_VALUE) > RARE * weights.unique()) {
             Features last = lastHolder.put(Hashes.of(clan, token), one);
-            other = last != null ? last : other;
+            if (last != null && (Field.isWhole(token) || !byWhole)) {
+              other = last;
+              byWhole = Field.isWhole(token);
+            }
           }
         }
       }

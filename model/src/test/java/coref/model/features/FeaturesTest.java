@@ -10,6 +10,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FeaturesTest {
   @Test
+  void anItemIsTheSameAloneAndInAList() {
+    long alone = new FieldReader().attribute("classes", "H04B").tokens()[0];
+    assertThat(new FieldReader().attribute("classes", "G06K; h04b").tokens()).contains(alone);
+  }
+
+  @Test
   void aPileOfMarksOnOneLetterIsCutShortAndTheTextAfterItIsRead() {
     String piled = "a" + "\u0301".repeat(1000) + "\u0316".repeat(1000) + " Lee";
     assertThat(Scripts.withoutPiles(piled)).hasSizeLessThan(40);
