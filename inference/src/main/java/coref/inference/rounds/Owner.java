@@ -17,6 +17,7 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Model;
+import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -33,7 +34,6 @@ final class Owner {
   private final Tables tables;
   private final Shard shard;
   private final Mail mail;
-
   private final Effort effort = new Effort();
   private final LongSet minted = new LongOpenHashSet();
   private long gain;
@@ -152,7 +152,7 @@ final class Owner {
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
     boolean published = forebear != null && forebear.published();
-    Outcomes.store(id, StoredEntity.row(sealed, whole.summary(), published, context.epoch()), mail);
+    store(id, sealed, whole.summary(), published);
     Postings postings = postings(id, group.host);
     if (forebear != null) {
       postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
@@ -193,10 +193,19 @@ final class Owner {
       newcomer.parts().forEach(part -> assign(part, host.id()));
       effort.merge(newcomer.size());
     }
-    byte[] row = StoredEntity.row(joined.parts(), joined.summary(), true, context.epoch());
-    Outcomes.store(host.id(), row, mail);
+    store(host.id(), joined.parts(), joined.summary(), true);
     entitiesMade -= newcomers.size();
     gain += gained;
+  }
+
+  /** Most entities are sampled at home, and nobody else reads them before the next stage. */
+  private void store(long id, List<Part> parts, Summary sum, boolean published) {
+    byte[] row = StoredEntity.row(parts, sum, published, context.epoch());
+    if (shard.sharding().shardOf(id) == shard.index()) {
+      shard.put(tables.entities(), id, row);
+    } else {
+      Outcomes.store(id, row, mail);
+    }
   }
 
   private void assign(Part part, long entity) {
