@@ -11,7 +11,7 @@ CHECKER = Path(__file__).resolve().parents[1]
 FAULTS_THAT_SHOW_IT = {
     "durable": "kill-node,kill-all",
     "whole": "kill-node,kill-executor",
-    "forward": "cut-node,cut-node,pause-node",
+    "forward": "cut-node,cut-node,cut-node,pause-node",
     "exact": "kill-executor",
     "fresh": "kill-node,kill-executor",
     "decisions": "kill-node,kill-server",

@@ -13,6 +13,7 @@ from .readers import Readers
 from .writers import Writers
 
 WRITE_EVERY = 0.4
+CATCH_UP = 0.2
 LAST_SEARCHES = 300
 """The last snapshot is known in full, so each of these can be judged."""
 
@@ -143,11 +144,11 @@ class Workload:
 
     def _repeat(self, name, interval, step, url=None):
         def loop(rng):
-            pause = interval
-            while not self._stopped.wait(pause) and (url is None or url in self.urls):
-                began = time.monotonic()
+            due = time.monotonic() + interval
+            while not self._stopped.wait(due - time.monotonic()) and (url is None or url in self.urls):
                 step(rng)
-                pause = max(0, interval * rng.uniform(0.5, 1.5) - (time.monotonic() - began))
+                # Waking late must not lower the rate. A long wait for an answer is not made up for.
+                due = max(due + interval * rng.uniform(0.5, 1.5), time.monotonic() - CATCH_UP)
 
         self._threads.append(spawn(self.record, loop, random.Random(f"{self._seed} {name}")))
 
