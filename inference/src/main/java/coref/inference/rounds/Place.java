@@ -33,7 +33,8 @@ record Place(Context context) implements Stage {
     boolean leaves = best.host() != entity && best.gain() > 0;
     LongArrayList otherKeys = new LongArrayList();
     for (Edge edge : edges) {
-      if (edge.gain() == Edge.NEAR || (edge.host() != entity && !(leaves && edge == best))) {
+      if (edge.gain() == Edge.NEAR
+          || (edge.host() != entity && !(leaves && edge.host() == best.host()))) {
         otherKeys.addElements(0, edge.keys(), 0, Math.min(KEYS_AGAIN, edge.keys().length));
       }
     }
