@@ -47,6 +47,7 @@ class ModelTest {
           Robert James Okafor  | Okafor R. J.
           Robert Okafor        | Robetr Okafor
           Robert James Okafor  | OKAFOR Robert
+          Ana García López     | GARCÍA LÓPEZ Ana
           José Müller          | Jose Muller
           Sergei Kuznetsov     | Сергей Кузнецов
           Yelena Morozova      | Елена Морозова

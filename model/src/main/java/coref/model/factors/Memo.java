@@ -25,15 +25,13 @@ final class Memo {
     return OF_THREAD.get();
   }
 
-  /** The value with this fingerprint, or null. */
-  Value recall(long fingerprint) {
-    Value value = values[(int) fingerprint & (VALUES - 1)];
-    return value != null && value.fingerprint == fingerprint ? value : null;
-  }
-
-  Value remember(Value value) {
-    values[(int) value.fingerprint & (VALUES - 1)] = value;
-    return value;
+  /** An equal value that was seen lately, or else this one. */
+  Value intern(Value value) {
+    int at = (int) value.fingerprint & (VALUES - 1);
+    if (!value.equals(values[at])) {
+      values[at] = value;
+    }
+    return values[at];
   }
 
   /** The {@link Link} of a value to another, which it does not equal. */

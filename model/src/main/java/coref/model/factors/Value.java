@@ -73,13 +73,11 @@ public final class Value implements Comparable<Value> {
     out.bytes(packed);
   }
 
-  /** Equal values that a thread reads close together are one object, and are unpacked once. */
+  /** Equal names that a thread reads close together are one object, and are unpacked once. */
   static Value read(ByteReader in) {
     byte[] packed = in.bytes();
-    long fingerprint = Hashes.of(packed);
-    Memo memo = Memo.get();
-    Value known = memo.recall(fingerprint);
-    return known != null ? known : memo.remember(new Value(packed, fingerprint));
+    Value value = new Value(packed, Hashes.of(packed));
+    return value.fullness < Wording.TWO_WORDS ? value : Memo.get().intern(value);
   }
 
   /** The more telling value first. */

@@ -16,6 +16,9 @@ import java.util.Arrays;
  * <p>Characters are ASCII, and two digits in a row share a byte from 128 up.
  */
 final class Wording {
+  /** The least {@link #fullness} of more than one word. */
+  static final int TWO_WORDS = 2 << 16;
+
   private static final int HEADER = 2;
   private static final int DIGIT_PAIRS = 128;
   private static final int LONGEST = 127;

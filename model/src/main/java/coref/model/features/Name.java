@@ -3,8 +3,10 @@ package coref.model.features;
 import coref.model.Hashes;
 import coref.model.Mention;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,7 +22,10 @@ public record Name(List<String> words, String qualifier, String gender) {
   /** More words than this are ignored. */
   public static final int MOST_WORDS = 24;
 
-  private static final Pattern CAPITALS_FIRST = Pattern.compile("[^a-z ]{3,} [^a-z ][a-z]");
+  /** Up to four words in capitals, the last no mere initials, before one that is not. */
+  private static final Pattern CAPITALS_FIRST =
+      Pattern.compile("(?:[^a-z .]{2,} ){0,3}[^a-z .]{3,} (?=[^a-z ][a-z])");
+
   private static final List<String> USUAL_FORMS =
       List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
   private static final Map<String, String> TITLES = WordList.labelled("titles.txt");
@@ -83,17 +88,22 @@ public record Name(List<String> words, String qualifier, String gender) {
       return turned;
     }
     List<String> words = Words.of(text, MOST_WORDS);
-    // So are "SMITH John" and "Smith J.".
-    if (words.size() > 1
-        && words.get(0).length() > 1
-        && !TITLES.containsKey(words.get(0))
-        && (words.get(words.size() - 1).length() == 1
-            || (text.length() > 4
-                && !Character.isLowerCase(text.charAt(1))
-                && CAPITALS_FIRST.matcher(text).lookingAt()))) {
-      words.add(words.remove(0));
+    // So are "SMITH John", "GARCIA LOPEZ Ana" and "Smith J.".
+    if (words.size() > 1 && words.get(0).length() > 1 && !TITLES.containsKey(words.get(0))) {
+      int family = inCapitals(text);
+      boolean initialLast = words.get(words.size() - 1).length() == 1;
+      Collections.rotate(words, family > 0 ? -family : initialLast ? -1 : 0);
     }
     return words;
+  }
+
+  /** How many words at the start are marked as the family name by capitals. */
+  private static int inCapitals(String text) {
+    if (text.length() < 2 || Character.isLowerCase(text.charAt(1))) {
+      return 0;
+    }
+    Matcher capitals = CAPITALS_FIRST.matcher(text);
+    return capitals.lookingAt() ? Words.of(capitals.group(), MOST_WORDS).size() : 0;
   }
 
   static Name ofCompany(String text) {

@@ -126,8 +126,9 @@ final class FieldFit {
     for (Field mine : one.features().fields()) {
       for (Field theirs : other.features().fields()) {
         if (mine.key().equals(theirs.key())) {
-          pairs[number(mine)][shared]++;
-          agreeing[number(mine)][shared] += theirs.has(rarest(mine)) ? 1 : 0;
+          int number = number(mine);
+          pairs[number][shared]++;
+          agreeing[number][shared] += theirs.has(rarest(mine)) ? 1 : 0;
         }
       }
     }
