@@ -24,7 +24,7 @@ HOSTILE = Mention(
     name=f'=HYPERLINK("http://evil.example","Zyxwarp (*[") {MARKUP}',
     doc="javascript:alert(4)",
     attrs={"__proto__": "@SUM(1)", "constructor": " +1", "#<b>key</b>": "\u202eevil", "id": "-2", "x": "W" * 5000},
-    context=f'\t=cmd|" /C calc"!A0,\r\n"{MARKUP}',
+    context=f'\t=cmd|" /C calc"!A0;=1,\r\n"{MARKUP}',
 )
 
 
@@ -140,7 +140,8 @@ def test_hostile_text_stays_text_in_every_view_and_in_the_csv(page: Page, servic
     is_inert("Filings")
 
     [row] = [row for row in downloaded(page) if row["id"] == HOSTILE.id]
-    assert (row["name"], row["context"]) == (f"'{HOSTILE.name}", f"'{HOSTILE.context}")
+    assert row["name"] == f"'{HOSTILE.name}"
+    assert row["context"] == f"'\t'=cmd|\" /C calc\"!A0;'=1,\r\n\"{MARKUP}"
     assert (row["__proto__"], row["constructor"], row["attr.id"]) == ("'@SUM(1)", "' +1", "'-2")
 
     page.locator("article", has_text=HOSTILE.id).get_by_role("link", name="Why here?").click()

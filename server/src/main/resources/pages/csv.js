@@ -12,6 +12,12 @@ const FIXED = ["epoch", "entity", "id", "doc", "type", "name", "context"];
 /** Without it, Excel takes the file for a local encoding. */
 const BYTE_ORDER_MARK = "\uFEFF";
 
+/**
+ * A spreadsheet runs a cell that starts like a formula, quoted or not, unless an apostrophe leads. One that
+ * expects semicolons or tabs between cells also finds cells inside ours.
+ */
+const FORMULA_START = /^(?=[\t\r\n])|(?<=^|[;\t\r\n])(?=[ "]*[-=+@－＝＋＠])/g;
+
 /** Saves nothing unless every page came. */
 export async function download(id, progress) {
   let page = await get(path`entities/${id}`, { limit: PAGE });
@@ -41,8 +47,7 @@ function row(page, mention, keys) {
   ];
 }
 
-/** A spreadsheet runs a cell that starts like a formula, quoted or not, unless an apostrophe leads. */
 function line(values) {
-  const inert = (value) => (/^(\s*[-=+@－＝＋＠]|[\t\r\n])/.test(value) ? `'${value}` : value);
+  const inert = (value) => value.replace(FORMULA_START, "'");
   return values.map((value) => `"${inert(String(value ?? "")).replaceAll('"', '""')}"`).join(",") + "\r\n";
 }

@@ -10,6 +10,7 @@ import { entity } from "./entity.js";
 import { showEpoch } from "./freshness.js";
 import { mention } from "./mention.js";
 import { operations } from "./operations.js";
+import { notice } from "./parts.js";
 import { search } from "./search.js";
 import { showSelection } from "./selection.js";
 import { signInView } from "./sign-in.js";
@@ -42,7 +43,10 @@ async function show(isReload) {
   for (const link of document.querySelectorAll(".top nav a")) {
     link.ariaCurrent = link.hash === address(name || "search") ? "page" : null;
   }
-  fill(main, view.content).ariaBusy = false;
+  const content = h("div", {}, view.content);
+  // Replacing a view by its equal would only lose the text that the user has selected.
+  if (!isReload || content.textContent !== main.textContent) fill(main, [...content.childNodes]);
+  main.ariaBusy = false;
   showEpoch(view.epoch);
   showSelection();
   if (isReload) {
@@ -67,7 +71,10 @@ async function load(name, parameters) {
 }
 
 function trouble(problem, name, parameters) {
-  if (!(problem instanceof Problem)) throw problem;
+  if (!(problem instanceof Problem)) {
+    reportError(problem);
+    return { title: "Error", content: notice("danger", `This is a bug in coref's pages: ${problem}`) };
+  }
   const passing = !TROUBLES[problem.status];
   const title = TROUBLES[problem.status] ?? "The service cannot answer just now";
   const content = h("section", { class: "card empty", role: "alert" }, h("h1", {}, title));

@@ -61,7 +61,11 @@ function findings({ snapshot, nodes, storage, distributor }) {
       "warning",
       `Only ${count(storage.voters.length, "voter")}.`,
     );
-    note(found.length === 0, "good", `The cluster has its full margin: ${nodes.length} nodes are up, and no copy is missing.`);
+    note(
+      found.length === 0,
+      "good",
+      `The cluster has its full margin: ${nodes.length} nodes are up, and no copy is missing.`,
+    );
   } else {
     note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");
   }

@@ -39,14 +39,14 @@ export async function search(parameters) {
 async function welcome() {
   const snapshot = await get("snapshots/latest");
   const holdings = snapshot.mentions
-    ? `${count(snapshot.mentions, "mention")} of ${number(snapshot.entities)} people and companies.`
-    : "There are no mentions yet. Send some with `coref ingest`.";
+    ? `${count(snapshot.mentions, "mention")} of ${number(snapshot.entities)} people and companies. Case, accents, word order and a typo do not matter.`
+    : "There are no mentions yet. Send some with “coref ingest”.";
   const content = h(
     "section",
     { class: "welcome" },
     h("h1", {}, "Who are you looking for?"),
     searchBox({}, true),
-    h("p", { class: "muted" }, holdings, " Case, accents, word order and a typo do not matter."),
+    h("p", { class: "muted" }, holdings),
   );
   return { title: "Search", epoch: snapshot.epoch, content };
 }
