@@ -25,6 +25,8 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Decisions that hold by construction](decisions.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
+- [Pages without a build tool](pages-without-a-build.md)
+- [Reading CSV and Parquet](tables-in.md)
 - [A feed of changes that rides on the directory](the-feed-of-changes.md)
 
 **Storage**
@@ -47,6 +49,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Spark without a master](spark-without-a-master.md)
 - [Removing the squares, without cells](squares-without-cells.md)
 - [An outside check of the promises](an-outside-check.md)
+- [Fuzzing that luck cannot fail](fuzzing.md)
 
 **Speed**
 

@@ -1,0 +1,25 @@
+package coref.cli.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.BadInputException;
+import coref.store.answers.Cursor;
+import java.util.List;
+
+final class Cursors implements Fuzzed {
+  @Override
+  public List<byte[]> seeds() {
+    return List.of(new Cursor(7, 8, 9).format().getBytes(UTF_8));
+  }
+
+  @Override
+  public void read(byte[] input) {
+    String text = new String(input, UTF_8);
+    try {
+      assertThat(Cursor.parse(text).format()).isEqualTo(text);
+    } catch (BadInputException refused) {
+      assertThat(refused).hasMessageContaining("cursor");
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package coref.cli.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.BadInputException;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Lines;
+import coref.model.Mention;
+import coref.model.MentionJson;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+
+/** A mention that is accepted can be stored and exported, and is the same afterwards. */
+final class Ndjson implements Fuzzed {
+  @Override
+  public List<byte[]> seeds() {
+    return Samples.MENTIONS.stream().map(MentionJson::toBytes).toList();
+  }
+
+  @Override
+  public void read(byte[] input) throws IOException {
+    Lines lines = new Lines(new ByteArrayInputStream(input));
+    while (lines.next()) {
+      Mention mention;
+      try {
+        mention = lines.mention();
+      } catch (BadInputException refused) {
+        continue;
+      }
+      ByteWriter stored = new ByteWriter();
+      mention.writeTo(stored);
+      assertThat(Mention.readFrom(new ByteReader(stored.toBytes()))).isEqualTo(mention);
+      byte[] exported = MentionJson.toBytes(mention);
+      assertThat(MentionJson.parse(exported, 0, exported.length)).isEqualTo(mention);
+    }
+  }
+}

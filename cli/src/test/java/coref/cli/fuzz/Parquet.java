@@ -1,0 +1,23 @@
+package coref.cli.fuzz;
+
+import coref.cli.tables.ParquetOutput;
+import coref.cli.tables.TableFormat;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+
+final class Parquet implements Fuzzed {
+  @Override
+  public List<byte[]> seeds() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (ParquetOutput table = ParquetOutput.ofMentions(file, 1)) {
+      Samples.MENTIONS.forEach(mention -> table.add(mention, "e"));
+    }
+    return List.of(file.toByteArray());
+  }
+
+  @Override
+  public void read(byte[] input) throws IOException {
+    Tables.read(input, TableFormat.PARQUET);
+  }
+}

@@ -1,0 +1,34 @@
+package coref.cli.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cli.tables.Mapping;
+import coref.cli.tables.TableFormat;
+import coref.cli.tables.TableMentions;
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Reads a table as {@code coref ingest --skip-bad-rows} does. */
+final class Tables {
+  private static final Mapping BY_NAME = new Mapping(Map.of(), null, List.of(), false);
+
+  private Tables() {}
+
+  static void read(byte[] input, TableFormat format) throws IOException {
+    Path file = Files.write(Files.createTempFile("coref-fuzz", null), input);
+    try (TableMentions table = TableMentions.open(file, format, UTF_8, BY_NAME, true, note -> {})) {
+      while (table.next()) {
+        assertThat(table.mention().name()).isNotEmpty();
+      }
+    } catch (BadInputException refused) {
+      assertThat(refused).hasMessageStartingWith(file.toString());
+    } finally {
+      Files.delete(file);
+    }
+  }
+}
