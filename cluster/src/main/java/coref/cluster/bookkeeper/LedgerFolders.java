@@ -13,6 +13,7 @@ import org.apache.bookkeeper.meta.AbstractZkLedgerManager;
 import org.apache.bookkeeper.meta.FlatLedgerManagerFactory;
 import org.apache.bookkeeper.meta.LedgerLayout;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.LedgerMetadataListener;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
 import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.KeeperException;
@@ -49,6 +50,13 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
     super(settings, zooKeeper);
     this.ofInterest = ofInterest;
   }
+
+  /** A reader wants only entries that were written before it began, and so needs no watch. */
+  @Override
+  public void registerLedgerMetadataListener(long ledger, LedgerMetadataListener listener) {}
+
+  @Override
+  public void unregisterLedgerMetadataListener(long ledger, LedgerMetadataListener listener) {}
 
   /** What makes BookKeeper's clients use this class. */
   static byte[] layout() throws IOException {
