@@ -10,7 +10,6 @@ import coref.store.segment.SegmentFolder;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -188,12 +187,11 @@ public final class Compactor {
     List<Merge> merges = new ArrayList<>();
     if (Garbage.liveBytes(layers, slices) < bytes(segments) * (1 - limits.mostGarbage)) {
       List<Merge> due = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
-      merges.addAll(affordable(new MergeQueue(segments).order(due, (a, b) -> 0), budget));
+      merges.addAll(affordable(new MergeQueue(segments).byReward(due), budget));
     }
     List<Merge> due =
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
-    Comparator<Merge> byDepth = Comparator.comparingInt(merge -> merge.inputs().size());
-    merges.addAll(affordable(new MergeQueue(segments).order(due, byDepth), budget));
+    merges.addAll(affordable(new MergeQueue(segments).deepestFirst(due), budget));
     return merges;
   }
 

@@ -29,12 +29,23 @@ final class MergeQueue {
                 segment.blob(), segment.lastKey() - segment.firstKey() + 1.0, Double::sum));
   }
 
-  /** The most rewarding first, among those that are equally urgent. */
-  List<Merge> order(List<Merge> merges, Comparator<Merge> urgency) {
+  List<Merge> byReward(List<Merge> merges) {
+    return order(merges, Comparator.comparingDouble(this::reward));
+  }
+
+  List<Merge> deepestFirst(List<Merge> merges) {
+    return order(
+        merges,
+        Comparator.comparingInt((Merge merge) -> merge.inputs().size())
+            .thenComparingDouble(this::reward));
+  }
+
+  /** One at a time, since each choice changes the rewards of its neighbours. */
+  private List<Merge> order(List<Merge> merges, Comparator<Merge> priority) {
     List<Merge> left = new ArrayList<>(merges);
     List<Merge> ordered = new ArrayList<>();
     while (!left.isEmpty()) {
-      Merge next = Collections.max(left, urgency.thenComparingDouble(this::reward));
+      Merge next = Collections.max(left, priority);
       left.remove(next);
       ordered.add(next);
       next.inputs().forEach(i -> widths.merge(stack.get(i).blob(), -widthOf(next), Double::sum));
