@@ -8,6 +8,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
 - [Namesakes with serial numbers](serial-numbers.md)
+- [Recall in a vast corpus](recall-in-a-vast-corpus.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
 - [Making the rivals strong](strong-rivals.md)
 

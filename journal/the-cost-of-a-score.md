@@ -46,6 +46,14 @@ We expected the second to win, since it builds nothing and writes without sortin
 hit or miss is a mispredicted branch, so the searches ran one after another, 46 cycles each. In a
 loop of their own they overlap. The three ran under different loads.
 
+## The JVM
+
+With the default heap of a large machine, the young generation grew to 7 GB, and the kernel spent 15
+to 25 s clearing those pages: in this VM a fresh gigabyte costs two seconds. We had missed it, having
+always measured with `-Xmx2g`. A lower `GCTimeRatio` did not stop the growth, and a fixed limit would
+starve a small heap, so it now grows by 1% a collection. Huge pages save about 3 s. With 23 threads the
+collector took twice as long as with two. A million mentions now fit in 1,100 MB, and not in 900.
+
 ## What did not pay
 
 Each on the ordinary million, on an idle 8-core VM, against 80 CPU-seconds.
@@ -53,6 +61,7 @@ Each on the ordinary million, on an idle 8-core VM, against 80 CPU-seconds.
 - **Fewer proposals.** Dropping candidates with under 40% of the best one's votes saved 3 s, and at
   50% cost aminer_authors .003. Trying to part only entities with dissent saved 3 s for .0006 of F1.
 - **The JVM's options.** Later compilation, no uncommon traps, fewer loop optimizations, conditional
-  card marks, another prefetch, and a small young generation all stayed within 2 s. Without C2 it is a
+  card marks, another prefetch, and a small young generation all stayed within 2 s: what the compiler
+  saves, its code loses. Without C2 it is a
   quarter slower. With the default inlining, C2 alone takes 55 s.
 - **Dropping light tokens** (under 0.6 nats) saved 4 s, and cost aminer_authors .002.

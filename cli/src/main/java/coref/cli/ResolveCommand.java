@@ -111,7 +111,7 @@ final class ResolveCommand implements Callable<Integer> {
       }
     } catch (OutOfMemoryError e) {
       throw new IOException(
-          "out of memory; allow about 1.5 GiB a million mentions, as in COREF_JAVA_OPTS=-Xmx8g", e);
+          "out of memory; allow about 1.2 GiB a million mentions, as in COREF_JAVA_OPTS=-Xmx8g", e);
     }
     return 0;
   }

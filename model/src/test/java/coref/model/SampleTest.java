@@ -57,7 +57,7 @@ class SampleTest {
     }
     for (Mention mention : corpus) {
       // As shards divide them: by ranges of the id's hash.
-      parts.get((int) ((Hashes.of(mention.id()) >>> 32) * count >>> 32)).offer(mention);
+      parts.get((int) (((Hashes.of(mention.id()) >>> 32) * count) >>> 32)).offer(mention);
     }
     Sample merged = new Sample(1);
     parts.forEach(part -> merged.merge(part.toBytes()));

@@ -41,7 +41,7 @@ final class Bag {
     for (int i = 0; i < count; i++) {
       int token = (int) (entries[i] >> 32);
       if (i == 0 || token != bag.tokens[bag.size - 1]) {
-        bag.append(token, tally(1, (int) entries[i]));
+        bag.append(token, tally(1, entries[i] & Integer.MAX_VALUE));
       }
     }
     return bag;

@@ -36,7 +36,7 @@ final class NameKeys {
     String clanWord = person ? name.last() : name.first();
     clan = sound(clanWord, weights);
     other = sound(person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name), weights);
-    long letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
+    int letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
     beginningKey = Kind.BEGINNING.key(other, letters, weights);
 
     long[] keys = new long[name.words.length];

@@ -57,6 +57,7 @@ public final class Value implements Comparable<Value> {
   }
 
   /** Of a name: what its mentions' keys are made from. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two models' weights would take far longer.
   NameKeys keys(Weights weights) {
     if (keys == null || keys.weights != weights) {
       keys = new NameKeys(wording(), weights);

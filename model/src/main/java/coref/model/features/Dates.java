@@ -19,7 +19,7 @@ final class Dates {
   private static boolean isStandard(String text) {
     boolean standard = text.length() == 4 || text.length() == 7 || text.length() == 10;
     for (int i = 0; standard && i < text.length(); i++) {
-      standard = i == 4 || i == 7 ? text.charAt(i) == '-' : Words.isDigit(text.charAt(i));
+      standard = (i == 4 || i == 7) ? text.charAt(i) == '-' : Words.isDigit(text.charAt(i));
     }
     return standard && !text.contains("-00");
   }

@@ -53,7 +53,7 @@ final class Census {
       lastEntity = entity;
       long before = holders.get(token);
       if ((int) before != entity) {
-        holders.put(token, (before >> 32) + 1 << 32 | entity);
+        holders.put(token, ((before >> 32) + 1) << 32 | entity);
       }
     }
   }
@@ -141,7 +141,7 @@ final class Census {
       held += count < least ? count : 0;
       others += count <= least ? count * (count - 1) : 0;
     }
-    others = Math.min(others / held, least - 1);
+    others = Math.min(others / held, least - 1.0);
     return StrictMath.log((column.entities + Fit.UNSEEN_ENTITIES) / others);
   }
 }
