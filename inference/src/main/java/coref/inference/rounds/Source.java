@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.decisions.Ruling;
+import coref.model.Hashes;
 import coref.model.Mention;
 import java.io.Serializable;
 import java.util.function.BooleanSupplier;
@@ -16,12 +17,15 @@ public interface Source extends Serializable {
     read(part, parts, mentions);
   }
 
-  /** One of so many sources that together hold what this one does, dealt one by one. */
+  /**
+   * One of so many sources that together hold what this one does. Items are dealt by a hash of their
+   * part and place, so that halving a share again and again parts any two.
+   */
   default Source share(long index, long of) {
     return (WithRulings)
         (part, parts, mentions, rulings) -> {
-          long[] dealt = {part};
-          BooleanSupplier ours = () -> dealt[0]++ % of == index;
+          long[] dealt = {0};
+          BooleanSupplier ours = () -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
           read(part, parts, onlyIf(ours, mentions), onlyIf(ours, rulings));
         };
   }

@@ -119,7 +119,7 @@ final class EpochBuilder {
     return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
   }
 
-  /** Every so manyth mention of a cut. */
+  /** About one in so many of a cut's mentions. */
   private record Share(long index, long every) {
     Source of(Source whole) {
       return every == 1 ? whole : whole.share(index, every);
