@@ -69,6 +69,12 @@ final class LatestEpoch implements AutoCloseable {
   /** The znode of the lease that is held or sought, or null. Only {@link #thread} uses it. */
   private String leaseZnode;
 
+  /**
+   * The one epoch that {@link #leaseZnode} is good for. While publishing the next, the distributor
+   * may delete the znode between a round's transaction and its read.
+   */
+  private long leaseEpoch;
+
   LatestEpoch(NodeConfig node) {
     this.node = node;
   }
@@ -132,18 +138,20 @@ final class LatestEpoch implements AutoCloseable {
    */
   private Reading readAndLease() throws IOException {
     String znode = leaseZnode;
-    Reading reading = sessions().call(session -> round(session, znode));
+    long epoch = leaseEpoch;
+    Reading reading = sessions().call(session -> round(session, znode, epoch));
     if (reading.leased()) {
       lease = reading;
-    } else if (reading.pointer().moving()) {
+    } else if (znode != null || reading.pointer().moving()) {
       giveBack();
     } else {
       leaseZnode = Leases.newZnode();
+      leaseEpoch = reading.pointer().epoch();
     }
     return reading;
   }
 
-  private CompletableFuture<Reading> round(ZooKeeper session, String znode) {
+  private CompletableFuture<Reading> round(ZooKeeper session, String znode, long epoch) {
     long begun = System.nanoTime();
     // A quorum also logs the refusal to create a znode that exists.
     CompletableFuture<Code> logged =
@@ -154,9 +162,9 @@ final class LatestEpoch implements AutoCloseable {
         code ->
             switch (code) {
               case OK, NODEEXISTS ->
-                  bytes.thenCompose(
-                      b -> reading(session, Pointer.fromBytes(b), begun, znode != null));
-              case NONODE -> found(session).thenCompose(outcome -> round(session, znode));
+                  bytes.thenApply(Pointer::fromBytes).thenCompose(
+                      at -> reading(session, at, begun, znode != null && at.epoch() == epoch));
+              case NONODE -> found(session).thenCompose(outcome -> round(session, znode, epoch));
               default -> failedFuture(KeeperException.create(code));
             });
   }
