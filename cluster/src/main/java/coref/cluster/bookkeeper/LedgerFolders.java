@@ -18,6 +18,7 @@ import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
 import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -79,7 +80,7 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
   }
 
   static List<Long> list(ZooKeeper zooKeeper, Collection<Integer> folders) throws IOException {
-    sync(zooKeeper);
+    awaitQuorum(zooKeeper);
     List<Long> ids = new ArrayList<>();
     for (var names : folders.stream().map(folder -> namesIn(zooKeeper, folder)).toList()) {
       Ledgers.await(names).forEach(name -> ids.add(Long.parseLong(name)));
@@ -103,7 +104,15 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
     return result;
   }
 
-  /** Brings this session's voter up to date. A bookie deletes what a listing leaves out. */
+  /**
+   * A bookie deletes what a listing leaves out, so {@link #sync} will not do: a leader that has yet
+   * to learn that it is deposed answers that alone. A transaction has to be logged by a quorum.
+   */
+  private static void awaitQuorum(ZooKeeper zooKeeper) throws IOException {
+    ZooKeepers.call(() -> zooKeeper.multi(List.of(Op.check(ROOT, -1))));
+  }
+
+  /** Brings this session's voter up to date with its leader. */
   static void sync(ZooKeeper zooKeeper) throws IOException {
     CompletableFuture<Code> synced = new CompletableFuture<>();
     zooKeeper.sync(ROOT, (code, path, context) -> synced.complete(Code.get(code)), null);

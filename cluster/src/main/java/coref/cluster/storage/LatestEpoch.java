@@ -162,8 +162,10 @@ final class LatestEpoch implements AutoCloseable {
         code ->
             switch (code) {
               case OK, NODEEXISTS ->
-                  bytes.thenApply(Pointer::fromBytes).thenCompose(
-                      at -> reading(session, at, begun, znode != null && at.epoch() == epoch));
+                  bytes
+                      .thenApply(Pointer::fromBytes)
+                      .thenCompose(
+                          at -> reading(session, at, begun, znode != null && at.epoch() == epoch));
               case NONODE -> found(session).thenCompose(outcome -> round(session, znode, epoch));
               default -> failedFuture(KeeperException.create(code));
             });

@@ -18,8 +18,8 @@ public interface Source extends Serializable {
   }
 
   /**
-   * One of so many sources that together hold what this one does. Items are dealt by a hash of their
-   * part and place, so that halving a share again and again parts any two.
+   * One of so many sources that together hold what this one does. Items are dealt by a hash of
+   * their part and place, so that halving a share again and again parts any two.
    */
   default Source share(long index, long of) {
     return (WithRulings)
