@@ -3,7 +3,6 @@ package coref.cluster.distributor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.ShardServers;
-import coref.cluster.spark.SparkDriver;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -14,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process that stands for distributor. It holds a ZooKeeper session and nothing else, until it is
- * next in line: then it starts Spark, which takes ten seconds on a busy core. It serves one {@link
+ * next in line: then it becomes the {@link Standby}. It serves one {@link
  * Term} and exits, and the supervisor starts the next candidate.
  */
 public final class Candidate {
@@ -44,11 +43,11 @@ public final class Candidate {
                 exit(curator);
               });
       election.awaitNextInLine();
-      SparkDriver driver = new SparkDriver(node);
+      Standby standby = Standby.prepare(node, curator);
       LOG.info("Ready to lead");
       String leaderZnode = election.win();
       LOG.info("Elected as {}", leaderZnode);
-      new Term(node, curator, leaderZnode, driver, servers).serve();
+      new Term(node, curator, leaderZnode, standby, servers).serve();
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

@@ -6,7 +6,6 @@ import coref.cluster.node.Niceness;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placer;
 import coref.cluster.spark.SparkDriver;
-import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.Membership;
 import coref.store.EpochPointer.DeposedException;
 import coref.store.Manifest;
@@ -38,7 +37,6 @@ final class Term {
   private static final Duration COLLECTION = Duration.ofMinutes(5);
 
   private final NodeConfig node;
-  private final String leaderZnode;
   private final Placer placer;
   private final SparkDriver driver;
   private final EpochLoop epochs;
@@ -50,14 +48,16 @@ final class Term {
       NodeConfig node,
       CuratorFramework curator,
       String leaderZnode,
-      SparkDriver driver,
+      Standby standby,
       Candidate.Connector servers)
       throws IOException {
     this.node = node;
-    this.leaderZnode = leaderZnode;
-    this.driver = driver;
-    Membership members = new Membership(curator);
-    Storage storage = ClusterStorage.open(node, curator).ledBy(leaderZnode);
+    this.driver = standby.driver();
+    // First of all, so that the executors join while the rest is set up.
+    notices = new Notices(curator, leaderZnode);
+    notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
+    Membership members = standby.members();
+    Storage storage = standby.storage().ledBy(leaderZnode);
     placer =
         new Placer(
             curator,
@@ -75,7 +75,6 @@ final class Term {
             driver,
             this::beforePublishing,
             new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
-    notices = new Notices(curator, leaderZnode);
   }
 
   private static Duration retention(NodeConfig node) {
@@ -88,7 +87,6 @@ final class Term {
     loop.start();
     while (loop.isAlive() && !driver.isStopped() && !shouldMakeWay()) {
       try {
-        notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
         placer.advance();
         notices.post(DistributorStatus.PATH, status().toBytes());
       } catch (IOException e) {

@@ -1,9 +1,11 @@
 package coref.cluster.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
@@ -25,9 +27,10 @@ public enum Niceness {
 
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;
+  private static final String COMPILER = "C2 Compiler.*";
 
   /** Where Linux lists them. Only there has each thread a priority of its own. */
-  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final File THREADS = new File("/proc/self/task");
 
   private static final ThreadLocal<Boolean> ASSUMED = ThreadLocal.withInitial(() -> false);
 
@@ -42,26 +45,22 @@ public enum Niceness {
    * collector. Failure costs only speed.
    */
   public void assume() {
-    if (ASSUMED.get()) {
-      return;
-    }
-    ASSUMED.set(true);
-    try {
+    if (!ASSUMED.get()) {
+      ASSUMED.set(true);
       applyTo(THIS_THREAD);
-      if (Files.isDirectory(THREADS)) {
-        applyToJvm();
-      }
-    } catch (IOException | LinkageError e) {
-      LoggerFactory.getLogger(Niceness.class).warn("Cannot give way to queries: {}", e.toString());
+      applyToThreads(COMPILER + "|VM Thread");
     }
   }
 
-  private void applyToJvm() throws IOException {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
-      for (Path thread : threads) {
-        if (nameOf(thread).matches("C2 Compiler.*|VM Thread")) {
-          applyTo(Integer.parseInt(thread.getFileName().toString()));
-        }
+  /** Applies to the JVM's optimizing compiler alone, which nothing waits for. */
+  public void applyToCompiler() {
+    applyToThreads(COMPILER);
+  }
+
+  private void applyToThreads(String names) {
+    for (File thread : requireNonNullElse(THREADS.listFiles(), new File[0])) {
+      if (nameOf(thread.toPath()).matches(names)) {
+        applyTo(Integer.parseInt(thread.getName()));
       }
     }
   }
@@ -75,8 +74,12 @@ public enum Niceness {
   }
 
   private void applyTo(int thread) {
+    try {
     NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
         .getFunction("setpriority")
         .invokeInt(new Object[] {PRIO_PROCESS, thread, value});
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(Niceness.class).warn("Cannot give way to queries: {}", e.toString());
+    }
   }
 }

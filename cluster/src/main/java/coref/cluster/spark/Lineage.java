@@ -1,5 +1,7 @@
 package coref.cluster.spark;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import coref.inference.stage.Stage;
 import coref.model.ByteWriter;
 import coref.store.Manifest;
@@ -8,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,11 +25,21 @@ import java.util.stream.IntStream;
  * lineage could only repeat whole tasks, and no other node has the files of all of a task's shards.
  */
 final class Lineage {
+  /**
+   * Where a stage's mail comes from.
+   *
+   * @param stage the one before, or null
+   * @param straight its shards that send in one hop
+   * @param relay the step that passes on the others' mail, or null
+   */
+  private record Source(Step stage, List<Integer> straight, Step relay) {}
+
   private final Plan plan;
   private final Routes routes;
   private final List<byte[]> segments;
   private final int[] firstShardOf;
   private final List<Step> steps = new ArrayList<>();
+  private final Map<Step, Source> sources = new HashMap<>();
 
   Lineage(Manifest base, Plan plan) {
     this.plan = plan;
@@ -49,16 +63,25 @@ final class Lineage {
 
   /** Adds a stage, after a relay if it has mail to come in two hops. */
   Step extend(Stage stage) {
-    if (routes.hasRelays() && !steps.isEmpty() && hasSent(steps.get(steps.size() - 1))) {
-      steps.add(new Step(new Work.Relay(routes), routes.bundles()));
+    Step next = new Step(new Work.RunStage(stage, routes), routes.shards());
+    if (steps.isEmpty()) {
+      sources.put(next, new Source(null, List.of(), null));
+    } else {
+      Step last = steps.get(steps.size() - 1);
+      Map<Boolean, List<Integer>> byRelay =
+          IntStream.range(0, routes.shards())
+              .filter(shard -> last.output(shard).outcome().bytesSent() > 0)
+              .boxed()
+              .collect(partitioningBy(shard -> routes.isRelayed(last.output(shard).outcome())));
+      Step relay = null;
+      if (!byRelay.get(true).isEmpty()) {
+        relay = new Step(new Work.Relay(routes), routes.bundles());
+        steps.add(relay);
+      }
+      sources.put(next, new Source(last, byRelay.get(false), relay));
     }
-    steps.add(new Step(new Work.RunStage(stage, routes), routes.shards()));
-    return steps.get(steps.size() - 1);
-  }
-
-  private boolean hasSent(Step stage) {
-    return IntStream.range(0, routes.shards())
-        .anyMatch(shard -> stage.output(shard).outcome().bytesSent() > 0);
+    steps.add(next);
+    return next;
   }
 
   /** The earliest step that has to run, if these executors are all that can hand over blocks. */
@@ -84,32 +107,29 @@ final class Lineage {
     Set<Block> mail = new LinkedHashSet<>();
     List<Order.Rows> rows = new ArrayList<>();
     if (step.work() instanceof Work.Relay relay) {
-      parts.forEach(part -> collect(index - 1, relay.senders(part), routes.row(part), mail));
+      for (int part : parts) {
+        collect(steps.get(index - 1), relay.senders(part), routes.bundles() + routes.row(part), mail);
+      }
     } else {
       parts.stream()
           .mapToInt(shard -> routes.bundleOf()[shard])
           .distinct()
-          .forEach(
-              bundle -> collect(index - 1, senders(index, bundle), routes.column(bundle), mail));
+          .forEach(bundle -> collect(sources.get(step), bundle, mail));
       parts.forEach(shard -> rows.add(new Order.Rows(segments.get(shard), writes(index, shard))));
     }
     return new Order(List.copyOf(parts), Block.pack(mail), rows, patience);
   }
 
-  /** The parts of the step before a stage that may have mail for a bundle. */
-  private IntStream senders(int stage, int bundle) {
-    if (stage == 0) {
-      return IntStream.empty();
+  private void collect(Source source, int bundle, Set<Block> blocks) {
+    collect(source.stage, source.straight.stream().mapToInt(shard -> shard), bundle, blocks);
+    if (source.relay != null) {
+      collect(source.relay, routes.members(routes.row(bundle)), routes.column(bundle), blocks);
     }
-    if (steps.get(stage - 1).work() instanceof Work.Relay) {
-      return routes.members(routes.row(bundle));
-    }
-    return routes.hasRelays() ? IntStream.empty() : IntStream.range(0, routes.shards());
   }
 
-  private void collect(int step, IntStream senders, int partition, Set<Block> blocks) {
+  private static void collect(Step step, IntStream senders, int partition, Set<Block> blocks) {
     senders
-        .mapToObj(sender -> steps.get(step).output(sender).task().block(partition))
+        .mapToObj(sender -> step.output(sender).task().block(partition))
         .filter(Objects::nonNull)
         .forEach(blocks::add);
   }

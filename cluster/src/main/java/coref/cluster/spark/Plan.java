@@ -26,7 +26,7 @@ record Plan(Routes routes, int cores, int shardsATask) {
   private static final int FEWEST_SHARDS_A_TASK = 6;
 
   /** Waits for the executors, and tries those again that failed in the last epoch. */
-  static Plan of(Crew crew, Manifest base, long mentions, int twoHopsAbove) throws IOException {
+  static Plan of(Crew crew, Manifest base, long mentions, Routes.Hops hops) throws IOException {
     crew.forgive();
     try {
       crew.awaitExecutors();
@@ -43,7 +43,7 @@ record Plan(Routes routes, int cores, int shardsATask) {
     List<List<Integer>> bundles = new ArrayList<>();
     shardsOf.forEach((seat, shards) -> bundles.addAll(deal(shards, seat.cores(), most)));
     int cores = shardsOf.keySet().stream().mapToInt(Seat::cores).sum();
-    return new Plan(Routes.of(bundles, twoHopsAbove), Math.min(cores, bundles.size()), most);
+    return new Plan(Routes.of(bundles, hops), Math.min(cores, bundles.size()), most);
   }
 
   private static int shardsATask(Resolution left, long mentions, int shards) {

@@ -11,14 +11,24 @@ import java.util.stream.IntStream;
  * leaves one block for each. With many, they stand in a square grid and each is also a
  * <em>relay</em>: a task leaves one block for each row, a relay in that row collects the blocks of
  * its share of the senders, and leaves one for each column. So a task reads about as many blocks as
- * the grid is wide.
+ * the grid is wide. Only a shard with a great deal of mail still sends it straight, since moving
+ * it twice would cost more than the blocks that it saves.
  *
  * @param bundleOf for each shard
- * @param rows 1 if mail goes in one hop
+ * @param rows of the grid
+ * @param straightBytes a shard that sends this much or more uses no relay
  */
-record Routes(char[] bundleOf, int bundles, int rows) implements Serializable {
+record Routes(char[] bundleOf, int bundles, int rows, long straightBytes) implements Serializable {
 
-  static Routes of(List<List<Integer>> bundles, int twoHopsAbove) {
+  /**
+   * When mail goes in two hops.
+   *
+   * @param twoAbove with more bundles than this
+   * @param straightBytes unless a shard has this much for each of them
+   */
+  record Hops(int twoAbove, long straightBytes) {}
+
+  static Routes of(List<List<Integer>> bundles, Hops hops) {
     char[] bundleOf = new char[bundles.stream().mapToInt(List::size).sum()];
     for (int bundle = 0; bundle < bundles.size(); bundle++) {
       for (int shard : bundles.get(bundle)) {
@@ -26,16 +36,17 @@ record Routes(char[] bundleOf, int bundles, int rows) implements Serializable {
       }
     }
     int count = bundles.size();
-    return new Routes(
-        bundleOf, count, count > twoHopsAbove ? (int) Math.round(Math.sqrt(count)) : 1);
+    int rows = (int) Math.round(Math.sqrt(count));
+    return new Routes(bundleOf, count, rows, count > hops.twoAbove ? count * hops.straightBytes : 0);
   }
 
   int shards() {
     return bundleOf.length;
   }
 
-  boolean hasRelays() {
-    return rows > 1;
+  /** It depends on the shard alone, so a shard that runs again takes the same way. */
+  boolean isRelayed(Outcome shard) {
+    return shard.bytesSent() > 0 && shard.bytesSent() < straightBytes;
   }
 
   int row(int bundle) {
@@ -44,10 +55,6 @@ record Routes(char[] bundleOf, int bundles, int rows) implements Serializable {
 
   int column(int bundle) {
     return bundle / rows;
-  }
-
-  int columns() {
-    return width(0);
   }
 
   /** The bundles of a row. */

@@ -17,6 +17,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private final SparkContext spark;
   private final Crew crew;
   private final Jobs jobs;
+  private final Routes.Hops hops;
 
   /** Rises with each attempt at an epoch. No two drivers are likely to use the same. */
   private int shuffle = new SecureRandom().nextInt(Integer.MAX_VALUE / 2);
@@ -38,6 +39,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     crew = new Crew(() -> placement.get(), patience, System::nanoTime);
     spark.addSparkListener(new CrewListener(crew));
     jobs = new SparkJobs(spark);
+    hops = new Routes.Hops(Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove")), spark.conf().getSizeAsBytes("spark.coref.straightBytes"));
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */
@@ -47,8 +49,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    int twoHopsAbove = Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove"));
-    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, twoHopsAbove));
+    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, hops));
     workers = new SparkWorkers(jobs, crew, lineage, ++shuffle, this::sweep);
     return workers;
   }

@@ -21,7 +21,10 @@ sealed interface Work extends Serializable {
   List<Outcome> run(Order order, Site site, Exchange exchange)
       throws IOException, InterruptedException;
 
-  /** A stage. Its shuffle file has the mail first, and then a partition for each shard's writes. */
+  /**
+   * A stage. Its shuffle file has a partition for the mail to each bundle, then one for the relay in
+   * each row, and then one for the writes of each of its shards.
+   */
   record RunStage(Stage stage, Routes routes) implements Work {
     @Override
     public String name() {
@@ -30,7 +33,7 @@ sealed interface Work extends Serializable {
 
     /** Where the writes of the order's first, second ... shard go. */
     int writesPartition(int place) {
-      return (routes.hasRelays() ? routes.rows() : routes.columns()) + place;
+      return routes.bundles() + routes.rows() + place;
     }
 
     @Override
@@ -48,12 +51,13 @@ sealed interface Work extends Serializable {
                     site,
                     exchange.writes(Block.unpack(rows.writes()), order.patience()),
                     mail.remove(shard));
+        outcomes[place] = Outcome.of(result);
+        boolean relayed = routes.isRelayed(outcomes[place]);
         for (Packet packet : result.packets()) {
           int to = routes.bundleOf()[packet.to()];
-          exchange.send(routes.hasRelays() ? routes.row(to) : routes.column(to), packet);
+          exchange.send(relayed ? routes.bundles() + routes.row(to) : to, packet);
         }
         exchange.keep(writesPartition(place), result.writes());
-        outcomes[place] = Outcome.of(result);
       }
       return List.of(outcomes);
     }

@@ -46,15 +46,15 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
 
   private final Site site;
   private final int nodes;
-  private final int twoHopsAbove;
+  private final Routes.Hops hops;
   private final Map<Block, byte[]> blocks = new HashMap<>();
   private long now;
   private long tasks;
 
-  SimulatedSpark(Site site, int nodes, int shards, int twoHopsAbove) {
+  SimulatedSpark(Site site, int nodes, int shards, Routes.Hops hops) {
     this.site = site;
     this.nodes = nodes;
-    this.twoHopsAbove = twoHopsAbove;
+    this.hops = hops;
     placement = SparkRig.placement(nodes, shards);
     crew = new Crew(() -> placement, Duration.ofNanos(-1), () -> now);
     for (int node = 0; node < nodes; node++) {
@@ -64,7 +64,7 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, twoHopsAbove));
+    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, hops));
     return new SparkWorkers(this, crew, lineage, 0, blocks::clear);
   }
 

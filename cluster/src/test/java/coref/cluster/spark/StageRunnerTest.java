@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.summingInt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.cluster.spark.Routes.Hops;
 import coref.cluster.spark.SimulatedSpark.Launch;
 import coref.inference.stage.LocalWorkers;
 import coref.inference.stage.Mail;
@@ -27,18 +28,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Simulated executors, which fail at any task. Workers in memory say what is right. */
 @Timeout(180)
 class StageRunnerTest {
-  private static final int ONE_HOP = Integer.MAX_VALUE;
-  private static final int TWO_HOPS = 1;
+  private static final Hops ONE_HOP = new Hops(Integer.MAX_VALUE, 0);
   private static final long HUGE_EPOCH = 100_000_000;
 
   /** Among them one that sends nothing, so that the next has no relay. */
   private static final List<Stage> STAGES =
-      List.of(new Gossip(30), new Gossip(30), new Gossip(0), new Gossip(30), new Gossip(30));
+      List.of(new Gossip(30), new Uneven(), new Gossip(0), new Gossip(30), new Gossip(30));
+
+  /** Some shards have mail enough to send it straight, while others use relays. */
+  private record Uneven() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      new Gossip(shard.index() % 3 == 0 ? 100 : 5).run(shard, mail, tally);
+    }
+  }
 
   @TempDir static Path dir;
   private static Site site;
@@ -55,15 +63,15 @@ class StageRunnerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {ONE_HOP, TWO_HOPS})
-  void faultsAtAnyTaskChangeNothing(int twoHopsAbove) throws IOException {
+  @CsvSource({"1000, 0", "1, 1000000", "1, 20"})
+  void faultsAtAnyTaskChangeNothing(int twoHopsAbove, int straightBytes) throws IOException {
     long seed = Long.getLong("seed", new Random().nextLong());
     System.out.println("seed " + seed);
     Random random = new Random(seed);
-    for (int trial = 0; trial < Integer.getInteger("trials", 10); trial++) {
+    for (int trial = 0; trial < Integer.getInteger("trials", 7); trial++) {
       int nodes = 5 + random.nextInt(8);
       int shards = nodes + random.nextInt(8 * nodes);
-      SimulatedSpark spark = new SimulatedSpark(site, nodes, shards, twoHopsAbove);
+      SimulatedSpark spark = new SimulatedSpark(site, nodes, shards, new Hops(twoHopsAbove, straightBytes));
       int first = 1 + random.nextInt(4 * nodes);
       int second = first + 1 + random.nextInt(nodes);
       spark.beforeTask =
@@ -131,13 +139,20 @@ class StageRunnerTest {
 
   @Test
   void onAHundredNodesATaskReadsAboutTenBlocks() throws IOException {
-    SimulatedSpark spark = new SimulatedSpark(site, 101, 404, 64);
+    SimulatedSpark spark = new SimulatedSpark(site, 101, 404, new Hops(64, 1_000));
     assertThat(epoch(spark, 0)).isEqualTo(expected(404));
     int relays = 3;
     assertThat(spark.launches)
         .hasSize(101 * (STAGES.size() + relays))
         .allSatisfy(
             launch -> assertThat(Block.unpack(launch.order().mail())).hasSizeLessThanOrEqualTo(11));
+  }
+
+  @Test
+  void muchMailSkipsTheRelays() throws IOException {
+    SimulatedSpark spark = new SimulatedSpark(site, 9, 18, new Hops(1, 1));
+    assertThat(epoch(spark, 0)).isEqualTo(expected(18));
+    assertThat(spark.launches).noneMatch(launch -> launch.work() instanceof Work.Relay);
   }
 
   @Test
