@@ -21,6 +21,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -117,13 +119,34 @@ class MainJobTest {
       Stream.of(Port.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
     Set<Port> attacked = EnumSet.noneOf(Port.class);
-    for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
+    for (InetSocketAddress address : socketsOnceGuarded()) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
       assertThat(known).containsKey(address);
       new Intruder(address).attack(known.get(address));
       attacked.add(known.get(address));
     }
     assertThat(attacked).containsExactly(Port.values());
+  }
+
+  /**
+   * A candidate becomes the standby at a time of its own. While its Spark starts, a port asks for
+   * the secret but does not yet hang up on strangers.
+   */
+  private static Collection<InetSocketAddress> socketsOnceGuarded() throws Exception {
+    while (true) {
+      List<InetSocketAddress> unready = new ArrayList<>();
+      for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
+        Path log = node.path("logs").resolve("distributor.log");
+        if (!Files.exists(log) || !Files.readString(log).contains("Ready to lead")) {
+          unready.add(node.address().socket(Port.SPARK_DRIVER));
+        }
+      }
+      Collection<InetSocketAddress> sockets = ListeningSockets.of(cluster.processes());
+      if (Collections.disjoint(sockets, unready)) {
+        return sockets;
+      }
+      Thread.sleep(200);
+    }
   }
 
   @Test

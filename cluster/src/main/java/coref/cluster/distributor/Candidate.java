@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process that stands for distributor. It holds a ZooKeeper session and nothing else, until it is
- * next in line: then it becomes the {@link Standby}. It serves one {@link
- * Term} and exits, and the supervisor starts the next candidate.
+ * next in line: then it becomes the {@link Standby}. It serves one {@link Term} and exits, and the
+ * supervisor starts the next candidate.
  */
 public final class Candidate {
   private static final Logger LOG = LoggerFactory.getLogger(Candidate.class);

@@ -75,9 +75,9 @@ public enum Niceness {
 
   private void applyTo(int thread) {
     try {
-    NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
-        .getFunction("setpriority")
-        .invokeInt(new Object[] {PRIO_PROCESS, thread, value});
+      NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
+          .getFunction("setpriority")
+          .invokeInt(new Object[] {PRIO_PROCESS, thread, value});
     } catch (LinkageError e) {
       LoggerFactory.getLogger(Niceness.class).warn("Cannot give way to queries: {}", e.toString());
     }

@@ -9,8 +9,8 @@ import coref.store.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,7 +108,8 @@ final class Lineage {
     List<Order.Rows> rows = new ArrayList<>();
     if (step.work() instanceof Work.Relay relay) {
       for (int part : parts) {
-        collect(steps.get(index - 1), relay.senders(part), routes.bundles() + routes.row(part), mail);
+        collect(
+            steps.get(index - 1), relay.senders(part), routes.bundles() + routes.row(part), mail);
       }
     } else {
       parts.stream()

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  * leaves one block for each. With many, they stand in a square grid and each is also a
  * <em>relay</em>: a task leaves one block for each row, a relay in that row collects the blocks of
  * its share of the senders, and leaves one for each column. So a task reads about as many blocks as
- * the grid is wide. Only a shard with a great deal of mail still sends it straight, since moving
- * it twice would cost more than the blocks that it saves.
+ * the grid is wide. Only a shard with a great deal of mail still sends it straight, since moving it
+ * twice would cost more than the blocks that it saves.
  *
  * @param bundleOf for each shard
  * @param rows of the grid
@@ -37,7 +37,8 @@ record Routes(char[] bundleOf, int bundles, int rows, long straightBytes) implem
     }
     int count = bundles.size();
     int rows = (int) Math.round(Math.sqrt(count));
-    return new Routes(bundleOf, count, rows, count > hops.twoAbove ? count * hops.straightBytes : 0);
+    return new Routes(
+        bundleOf, count, rows, count > hops.twoAbove ? count * hops.straightBytes : 0);
   }
 
   int shards() {

@@ -39,7 +39,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     crew = new Crew(() -> placement.get(), patience, System::nanoTime);
     spark.addSparkListener(new CrewListener(crew));
     jobs = new SparkJobs(spark);
-    hops = new Routes.Hops(Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove")), spark.conf().getSizeAsBytes("spark.coref.straightBytes"));
+    hops =
+        new Routes.Hops(
+            Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove")),
+            spark.conf().getSizeAsBytes("spark.coref.straightBytes"));
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */

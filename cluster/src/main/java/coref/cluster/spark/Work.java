@@ -22,8 +22,8 @@ sealed interface Work extends Serializable {
       throws IOException, InterruptedException;
 
   /**
-   * A stage. Its shuffle file has a partition for the mail to each bundle, then one for the relay in
-   * each row, and then one for the writes of each of its shards.
+   * A stage. Its shuffle file has a partition for the mail to each bundle, then one for the relay
+   * in each row, and then one for the writes of each of its shards.
    */
   record RunStage(Stage stage, Routes routes) implements Work {
     @Override

@@ -71,7 +71,8 @@ class StageRunnerTest {
     for (int trial = 0; trial < Integer.getInteger("trials", 7); trial++) {
       int nodes = 5 + random.nextInt(8);
       int shards = nodes + random.nextInt(8 * nodes);
-      SimulatedSpark spark = new SimulatedSpark(site, nodes, shards, new Hops(twoHopsAbove, straightBytes));
+      SimulatedSpark spark =
+          new SimulatedSpark(site, nodes, shards, new Hops(twoHopsAbove, straightBytes));
       int first = 1 + random.nextInt(4 * nodes);
       int second = first + 1 + random.nextInt(nodes);
       spark.beforeTask =
