@@ -17,7 +17,6 @@ import coref.server.gateway.Limits;
 import coref.server.gateway.Listener;
 import coref.server.gateway.Tokens;
 import coref.server.peers.Call;
-import coref.server.peers.PeerServer;
 import coref.server.shards.HedgedReads;
 import coref.server.shards.HedgedReads.Attempt;
 import coref.server.shards.HedgedReads.Patience;
@@ -136,15 +135,14 @@ public final class NodeServer implements Deployment {
   private void serve() throws IOException {
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
-    new PeerServer(loop, node.secret(), this::answer)
-        .listen(node.address().socket(Port.SHARD_SERVER));
+    neighbours.listen(node.address(), this::answer);
     URI url = gateway.listen(loop, listener(node), new Tokens(node.secret().adminToken()));
     LOG.info("Serving at {}", url);
   }
 
   private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
     return switch (call) {
-      case PING -> completedFuture(NOTHING);
+      case PING, INTRODUCE -> completedFuture(NOTHING);
       case READ -> server.answer(ShardRead.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());

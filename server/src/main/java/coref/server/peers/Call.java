@@ -6,7 +6,10 @@ public enum Call {
   PING(0),
   READ(1),
   LOAD(2),
-  BACKLOG(3);
+  BACKLOG(3),
+
+  /** Says where the caller listens, so that it can be called on the same connection. */
+  INTRODUCE(4);
 
   /** What stands for it on the wire. */
   final int code;
