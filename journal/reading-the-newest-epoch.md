@@ -47,4 +47,4 @@ on eight one-core VMs, a follower's voter went from 3.6-4.9% of its core to 1.8-
 day; one run each, on hosts whose load varied).
 
 The price: a node that is cut off goes on asking its peers for up to 1.5 s. That it still refuses within 3 s, a shard's read is now given up
-after 2.5 s, not 4.
+after 2.2 s, not 4.

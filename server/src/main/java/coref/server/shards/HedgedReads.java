@@ -30,7 +30,7 @@ public final class HedgedReads {
    */
   public record Patience(Duration hedge, Duration deadline) {
     public static final Patience QUERY =
-        new Patience(Duration.ofMillis(100), Duration.ofMillis(2_500));
+        new Patience(Duration.ofMillis(100), Duration.ofMillis(2_200));
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
 
