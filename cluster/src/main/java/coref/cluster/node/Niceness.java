@@ -23,7 +23,10 @@ public enum Niceness {
   DISTRIBUTOR(7),
 
   /** Much more, and a busy server would stretch its pauses past a heartbeat's. */
-  EXECUTOR(10);
+  EXECUTOR(10),
+
+  /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
+  SERVER_COMPILER(6);
 
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;

@@ -28,6 +28,7 @@ public final class Gateway implements AutoCloseable {
   private final Connections connections;
   private final Epochs epochs;
   private final Ingest ingest;
+  private final Queries queries;
   private final Decisions decisions;
   private final Scorers scorers;
   private final List<Route> routes;
@@ -41,7 +42,7 @@ public final class Gateway implements AutoCloseable {
     epochs = new Epochs(deployment.storage(), metrics);
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
-    Queries queries = new Queries(deployment, epochs, metrics);
+    queries = new Queries(deployment, epochs, metrics);
     decisions = new Decisions(deployment, epochs, uploads, ingest, queries);
     scorers = new Scorers(deployment.storage().blobs(), queries);
     Explanations explanations = new Explanations(epochs, queries, scorers);
@@ -136,6 +137,11 @@ public final class Gateway implements AutoCloseable {
   /** The newest snapshot known here, if any. It may be stale. */
   public Optional<Manifest> lastSeen() {
     return epochs.known();
+  }
+
+  /** How many queries this gateway has put to shards. */
+  public long queries() {
+    return queries.asked();
   }
 
   /** How much this gateway has taken in that no snapshot holds, in ordinary mentions. */

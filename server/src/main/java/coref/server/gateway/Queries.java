@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
@@ -40,6 +41,7 @@ final class Queries {
   private final Deployment deployment;
   private final Epochs epochs;
   private final Remembered remembered;
+  private final AtomicLong asked = new AtomicLong();
 
   /** Long pages have a line of their own, so that they cannot keep the others waiting. */
   private final Turns longPages = new Turns(32, Duration.ofSeconds(4));
@@ -101,10 +103,15 @@ final class Queries {
   private <T> CompletableFuture<Reply> ask(
       Manifest snapshot, Question<T> question, Writer<T> writer) {
     long epoch = snapshot.epoch();
+    asked.incrementAndGet();
     return question
         .apply(reader(snapshot))
         .thenApply(
             found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
+  }
+
+  long asked() {
+    return asked.get();
   }
 
   SnapshotReader reader(Manifest snapshot) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.node.Child;
+import coref.cluster.node.Niceness;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.storage.ClusterStorage;
@@ -15,6 +16,7 @@ import coref.server.gateway.Deployment;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.Limits;
 import coref.server.gateway.Listener;
+import coref.server.gateway.Role;
 import coref.server.gateway.Tokens;
 import coref.server.peers.Call;
 import coref.server.shards.HedgedReads;
@@ -90,9 +92,8 @@ public final class NodeServer implements Deployment {
             "-Xms" + HEAP_MB + "m",
             "-Xmn" + YOUNG_MB + "m",
             "-XX:MetaspaceSize=128m",
-            // The compilers and the yielding pools give way to queries.
+            // The yielding pools give way to queries.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=" + YIELDING_NICENESS,
             "-XX:JavaPriority1_To_OSPriority=" + YIELDING_NICENESS,
             // Run as root, the JVM would also put its own threads before the node's voter.
             "-XX:JavaPriority8_To_OSPriority=0",
@@ -136,8 +137,22 @@ public final class NodeServer implements Deployment {
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
     neighbours.listen(node.address(), this::answer);
-    URI url = gateway.listen(loop, listener(node), new Tokens(node.secret().adminToken()));
+    Tokens tokens = new Tokens(node.secret().adminToken());
+    URI url = gateway.listen(loop, listener(node), tokens);
     LOG.info("Serving at {}", url);
+    Niceness.SERVER_COMPILER.applyToCompiler();
+    new Thread(
+            new Rehearsal(url, tokens.of(Role.READ), this::mentionsServed, gateway::queries),
+            "rehearsal")
+        .start();
+  }
+
+  private long mentionsServed() {
+    return gateway
+        .lastSeen()
+        .filter(snapshot -> obstacle().isEmpty())
+        .map(snapshot -> snapshot.resolution().mentions())
+        .orElse(0L);
   }
 
   private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
