@@ -56,7 +56,7 @@ record Intruder(InetSocketAddress address) {
 
   private void poseAsAGateway() throws IOException {
     String challenge = "0".repeat(32);
-    byte[] reply = untilHungUp(out -> out.writeBytes("coref/2 " + challenge + GUESS));
+    byte[] reply = untilHungUp(out -> out.writeBytes("coref/1 " + challenge + GUESS));
     assertThat(reply)
         .as("its challenge, and no proof")
         .hasSizeLessThanOrEqualTo(challenge.length());

@@ -2,7 +2,6 @@ package coref.server.node;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import coref.cluster.node.Address;
 import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.cluster.placement.ShardServers;
@@ -50,14 +49,8 @@ public final class Neighbours implements ShardServers {
     if (member.isEmpty()) {
       return failedFuture(new IOException(node + " is not a member of the cluster"));
     }
-    return peers.call(serverAt(member.get().address()), call, payload);
-  }
-
-  void listen(Address self, Peers.Service service) throws IOException {
-    peers.listen(serverAt(self), service);
-  }
-
-  private static Peers.Peer serverAt(Address node) {
-    return new Peers.Peer(node.host(), node.port(Port.SHARD_SERVER));
+    var address = member.get().address();
+    return peers.call(
+        new Peers.Peer(address.host(), address.port(Port.SHARD_SERVER)), call, payload);
   }
 }

@@ -19,6 +19,7 @@ import coref.server.gateway.Listener;
 import coref.server.gateway.Role;
 import coref.server.gateway.Tokens;
 import coref.server.peers.Call;
+import coref.server.peers.PeerServer;
 import coref.server.shards.HedgedReads;
 import coref.server.shards.HedgedReads.Attempt;
 import coref.server.shards.HedgedReads.Patience;
@@ -136,7 +137,8 @@ public final class NodeServer implements Deployment {
   private void serve() throws IOException {
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
-    neighbours.listen(node.address(), this::answer);
+    new PeerServer(loop, node.secret(), this::answer)
+        .listen(node.address().socket(Port.SHARD_SERVER));
     Tokens tokens = new Tokens(node.secret().adminToken());
     URI url = gateway.listen(loop, listener(node), tokens);
     LOG.info("Serving at {}", url);
@@ -157,7 +159,7 @@ public final class NodeServer implements Deployment {
 
   private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
     return switch (call) {
-      case PING, INTRODUCE -> completedFuture(NOTHING);
+      case PING -> completedFuture(NOTHING);
       case READ -> server.answer(ShardRead.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());

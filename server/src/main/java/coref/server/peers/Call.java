@@ -6,10 +6,7 @@ public enum Call {
   PING(0),
   READ(1),
   LOAD(2),
-  BACKLOG(3),
-
-  /** Says where the caller listens, so that it can be called on the same connection. */
-  INTRODUCE(4);
+  BACKLOG(3);
 
   /** What stands for it on the wire. */
   final int code;

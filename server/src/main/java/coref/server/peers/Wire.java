@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * both ends' random challenges; the secret itself is never sent. Frames follow.
  *
  * <pre>
- * caller: "coref/2 " challenge      called: challenge
+ * caller: "coref/1 " challenge      called: challenge
  * caller: proof                     called: proof
  * frame:  length (4 bytes), id (4), code (1), payload
  * </pre>
@@ -27,10 +27,10 @@ import java.util.function.Consumer;
  * #FAILED}. Replies come in any order.
  */
 final class Wire {
-  static final int DONE = -1;
-  static final int FAILED = -2;
+  static final int DONE = 0;
+  static final int FAILED = 1;
 
-  private static final String GREETING = "coref/2 ";
+  private static final String GREETING = "coref/1 ";
   private static final int CHALLENGE_CHARS = 32;
   private static final int ID_AND_CODE_BYTES = 5;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -116,10 +116,6 @@ final class Wire {
         .appendInt(frame.id)
         .appendByte((byte) frame.code)
         .appendBytes(frame.payload);
-  }
-
-  void close() {
-    socket.close();
   }
 
   private synchronized Buffer takeUnwritten() {

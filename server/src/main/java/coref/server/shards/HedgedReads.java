@@ -30,12 +30,13 @@ public final class HedgedReads {
    */
   public record Patience(Duration hedge, Duration deadline) {
     public static final Patience QUERY =
-        new Patience(Duration.ofMillis(100), Duration.ofMillis(2_200));
+        new Patience(Duration.ofMillis(40), Duration.ofMillis(2_200));
+
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
 
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
-  private static final int FORGIVING_PART = 10;
+  private static final int FORGIVING_PART = 25;
 
   /** Every node was asked and has failed. None was merely late. */
   public static final class AllFailed extends IOException {

@@ -12,6 +12,7 @@ import coref.server.EventLoop;
 import coref.server.peers.Peers.Peer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ class PeersTest {
   }
 
   private Peer listen(EventLoop on, int port) throws IOException {
-    Peers.Service service =
+    PeerServer.Service service =
         (call, payload) -> {
           served.incrementAndGet();
           return switch (call) {
@@ -57,7 +58,8 @@ class PeersTest {
             default -> failedFuture(new IOException("the disk is full"));
           };
         };
-    return new Peers(on, secret).listen(new Peer(HOST, port), service);
+    return new Peer(
+        HOST, new PeerServer(on, secret, service).listen(new InetSocketAddress(LOOPBACK, port)));
   }
 
   private byte[] call(Peer whom, Call call, byte[] payload) throws Exception {
@@ -92,19 +94,6 @@ class PeersTest {
     try (EventLoop second = new EventLoop()) {
       assertThat(call(listen(second, mortal.port()), Call.READ, HELLO)).isEqualTo(HELLO);
     }
-  }
-
-  @Test
-  void aNodeCallsOneWithALowerNameOnTheConnectionThatThisHasMade() throws Exception {
-    Peers higher = new Peers(loop, secret);
-    Peer atHigher =
-        higher.listen(new Peer("localhost", 0), (call, payload) -> completedFuture(payload));
-    Peer atLower = peers.listen(new Peer(HOST, 0), (call, payload) -> completedFuture(HELLO));
-    call(atHigher, Call.READ, HELLO);
-
-    // From now on, it could make no connection of its own.
-    higher.client.close().toCompletionStage().toCompletableFuture().join();
-    assertThat(higher.call(atLower, Call.READ, new byte[0]).get(1, MINUTES)).isEqualTo(HELLO);
   }
 
   @Test
