@@ -82,10 +82,8 @@ final class RenewingZooKeeper extends ZooKeeperClient {
   }
 
   @Override
-  public void close() throws InterruptedException {
-    synchronized (this) {
-      closed = true;
-    }
+  public synchronized void close() throws InterruptedException {
+    closed = true;
     super.close();
     if (session != null) {
       session.close();

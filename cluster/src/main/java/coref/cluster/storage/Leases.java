@@ -36,10 +36,10 @@ final class Leases {
   static void awaitEnd(ZooKeeper session, int announced)
       throws KeeperException, InterruptedException {
     long deadline = System.nanoTime() + WAIT_OUT_NANOS;
-    List<String> held;
-    while (!(held = session.getChildren(ZNODE, false)).isEmpty()
-        && System.nanoTime() - deadline < 0) {
+    List<String> held = session.getChildren(ZNODE, false);
+    while (!held.isEmpty() && System.nanoTime() - deadline < 0) {
       MILLISECONDS.sleep(POLL_MILLIS);
+      held = session.getChildren(ZNODE, false);
     }
     for (String name : held) {
       // Only while nobody can renew it. A dead reader then holds up no later epoch.

@@ -7,7 +7,6 @@ import coref.server.Gatherer;
 import coref.server.Pool;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -76,7 +75,7 @@ final class Convoys {
   }
 
   private void divide(List<Read> reads) {
-    Map<List<Read>, CompletableFuture<Void>> sent = new IdentityHashMap<>();
+    var sent = new IdentityHashMap<List<Read>, CompletableFuture<Void>>();
     for (int first = 0; first < reads.size(); first += MOST_READS) {
       List<Read> convoy = reads.subList(first, Math.min(reads.size(), first + MOST_READS));
       sent.put(
