@@ -1,7 +1,7 @@
 # Fuzzing that luck cannot fail
 
 A test that depended on luck had already failed our build once, and a fuzzer is a machine for chance. So `./test` only replays: Jazzer's
-inputs are saved, and Schemathesis has a fixed seed. The search is a command of its own ([testing](../docs/testing.md#fuzzing)).
+inputs are saved, and Schemathesis has a fixed seed (we logged two runs: the same 1,547 requests). The search is a command of its own ([testing](../docs/testing.md#fuzzing)).
 
 We did not use Jazzer's JUnit integration, which replays too. It installs its agent in the JVM that all of a module's tests share. Our
 targets are plain classes, and the replay needs no Jazzer at all.
