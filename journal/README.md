@@ -59,4 +59,5 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [The cost of a stage](the-cost-of-a-stage.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
+- [What a query costs on small virtual machines: packets](packets-for-each-query.md)
 - [Memory for the shards](memory-for-the-shards.md)

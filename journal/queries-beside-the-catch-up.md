@@ -78,7 +78,7 @@ answer follows within 80 ms is forgiven at once, or every node would always be a
 We tried it on the three local nodes, with no preference for a node's own copy, by pausing each server for 10 to 60 ms, 5% of the time.
 Searches that spent over 25 ms in a gateway fell from 2.0% to 0.6%. The client's p99 did not move (43-47 against 44-53 ms): there it is set by the pauses of the
 gateway that was asked. CPU rose by up to 8%, at a higher load of the machine. We kept it, since a search on eight nodes
-depends on more of the others. That is an argument, not a measurement.
+depends on more of the others. That is an argument, not a measurement, and [the measurement](packets-for-each-query.md) later went against it.
 
 ## What misled us
 

@@ -22,7 +22,7 @@ tells the client that the epoch exists, and no other gateway may then be behind 
 ## Hedging
 
 A read goes to one copy, this node's if it has one, and to the other after a failure or 40 ms. A node
-that lost is asked last for 2 s. Nothing waits for a failure detector. (Later, a tenth of the reads
+that lost is asked last for 2 s. Nothing waits for a failure detector. (For a while, a tenth of the reads
 were [hedged sooner](queries-beside-the-catch-up.md#hedging-sooner).)
 
 Five local nodes, 20 shards, 200,000 mentions, 1,250 queries a second for 12 s through four gateways,

@@ -51,6 +51,7 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
 - With only the *incoming* connections of ZooKeeper's leader blocked, clients got 21 s of 503s. The leader could still send its votes, won
   again, and the others tried to reach it for all of `initLimit`, then 15 s. They now give up after 2.5 s, and the
   longest pause in ingest fell from 22.2 to 5.6 s (`checker/check local --kinds block-zookeeper-leader`, one run each, on the shared 32-core VM).
+  ([Later](losing-a-leader-quickly.md) such a leader was kept from winning at all.)
 - When the leader's disk filled, four healthy voters once served nothing for 49 s. They sat in two pairs, each waiting out `initLimit` for a
   third. Some logs were lost, but the rest fit one explanation: the restarted voter gave each pair its ballot, and then refused the winner for
   want of witnesses. It now casts none until three others are of one mind, and `initLimit` is 7 s. That split depends on a race, and no test reproduces it.
