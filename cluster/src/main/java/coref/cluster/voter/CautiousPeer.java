@@ -12,6 +12,7 @@ import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -47,6 +48,15 @@ final class CautiousPeer extends QuorumPeer {
     this.node = node;
     this.secret = node.secret();
     this.folder = folder;
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog usual) {
+    try {
+      super.setTxnFactory(new FailStopLog(usual.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Optional<VoterStatus> status() {

@@ -53,6 +53,10 @@ final class Rig implements AutoCloseable {
     cluster.await(node -> true, PATIENCE);
     awaitBookies(cluster.nodes());
     // A voter that has not caught up yet would wait for ever for witnesses that a test kills.
+    awaitVoters(Math.min(nodes, Ensemble.VOTERS));
+  }
+
+  void awaitVoters(int serving) throws Exception {
     NodeConfig first = node(0);
     await(
         "every voter",
@@ -60,7 +64,7 @@ final class Rig implements AutoCloseable {
             VoterStatus.askAll(Ensemble.known(first), first.secret()).values().stream()
                     .filter(VoterStatus::serving)
                     .count()
-                == Math.min(nodes, Ensemble.VOTERS));
+                == serving);
   }
 
   void awaitBookies(List<NodeConfig> nodes) throws Exception {

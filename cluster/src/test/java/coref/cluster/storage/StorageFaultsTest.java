@@ -228,6 +228,23 @@ class StorageFaultsTest {
     }
   }
 
+  /** From its memory it could go on, but its log would have a hole. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aVoterThatCannotWriteItsLogStartsAgainFromItsDisk() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      ClusterStorage storage = rig.storage(0);
+      long voter = rig.pid(1, "voter");
+      assertThat(limitFileSize(voter, "1").waitFor()).isZero();
+      write(storage, storage.log().appender());
+
+      Rig.await("the voter to end", () -> ProcessHandle.of(voter).isEmpty());
+      rig.awaitVoters(3);
+      assertAllThere(storage);
+    }
+  }
+
   private void write(Storage storage, IngestLog.Appender appender) throws Exception {
     for (int i = 0; i < 3; i++) {
       String id = "m" + acknowledged.size();
