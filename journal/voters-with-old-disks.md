@@ -61,3 +61,9 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
   the rule in `Witnesses` is unchanged. The checker found it (`--kinds add-and-drain-zookeeper-leader`); our own drain test had
   never drained the leader.
 - The bookie listened on every interface although it was given an address. The test that connects to each port found it.
+- A voter outlived its full disk, and four minutes later epochs stopped for good (`checker/check local`, seed 311). After a failed write ZooKeeper
+  goes on from the tree in its memory, and appends behind the broken record. After a power cut that voter skipped the rest of the file, and came up
+  with the right last transaction and a wrong tree, which no witness can tell. It logged 27,129 digest mismatches, became the leader, and brought deleted
+  streams back. The voter's own messages of the full disk were lost, so that first step is inferred. Now a failed write ends the process, and a
+  log with a hole in its transaction numbers fails the start (`FailStopLog`). We did not act on the digests: ZooKeeper also reports mismatches
+  while a follower is sent a snapshot, and a false alarm on most voters would keep a cluster from starting.
