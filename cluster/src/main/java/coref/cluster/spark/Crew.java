@@ -13,7 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -39,7 +39,7 @@ final class Crew {
 
   /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
   private record Situation(
-      Placement placement, SortedMap<String, Seat> fit, Map<String, Double> costs) {
+      Placement placement, NavigableMap<String, Seat> fit, Map<String, Double> costs) {
     List<List<Seat>> assign() {
       List<List<String>> candidates =
           IntStream.range(0, placement.shards()).mapToObj(this::candidates).toList();
@@ -64,7 +64,7 @@ final class Crew {
   private final LongSupplier nanoTime;
   private final Heartbeats heartbeats;
   private final Paces paces = new Paces();
-  private final SortedMap<String, Seat> seats = new TreeMap<>();
+  private final NavigableMap<String, Seat> seats = new TreeMap<>();
   private final Set<String> failed = new HashSet<>();
   private final Set<String> unreachable = new HashSet<>();
   private long changedAt;
@@ -183,7 +183,7 @@ final class Crew {
 
   /** For each shard its runner, and a second node if there is one. */
   synchronized List<List<Seat>> assignment() throws IOException {
-    SortedMap<String, Seat> fit = new TreeMap<>();
+    NavigableMap<String, Seat> fit = new TreeMap<>();
     present()
         .filter(seat -> !failed.contains(seat.executor) && !unreachable.contains(seat.executor))
         .forEach(seat -> fit.put(seat.node, seat));

@@ -37,6 +37,7 @@ final class StageRunner {
   private static final int ATTEMPTS = 3;
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(20);
 
   /** By then a dead executor is silent. One that is not gets the longer time once. */
   private static final Duration SHORT_PATIENCE = Duration.ofSeconds(5);
@@ -50,6 +51,7 @@ final class StageRunner {
   private final Multimap<Integer, Seat> failedOn = HashMultimap.create();
   private Duration patience = SHORT_PATIENCE;
   private boolean repeating;
+  private long reportedAt = System.nanoTime();
 
   StageRunner(Crew crew, Lineage lineage, Step stage, Tasks tasks) {
     this.crew = crew;
@@ -101,6 +103,10 @@ final class StageRunner {
     }
     if (!launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0), live)) {
       backUp(step, live, seats, reachable);
+    }
+    if (System.nanoTime() - reportedAt > REPORT_EVERY.toNanos()) {
+      reportedAt = System.nanoTime();
+      LOG.info("{} still waits for {}", step.work().name(), Lists.transform(live, task -> task.seat().node() + task.order().parts()));
     }
     tasks.failUnless(crew::contains, "its executor has left");
     settle(tasks.await(step, POLL));
