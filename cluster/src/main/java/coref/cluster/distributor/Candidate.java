@@ -3,7 +3,6 @@ package coref.cluster.distributor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.ShardServers;
-import coref.cluster.spark.Rehearsal;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -45,9 +44,6 @@ public final class Candidate {
               });
       election.awaitNextInLine();
       Standby standby = Standby.prepare(node, curator);
-      if (!election.isWon()) {
-        Rehearsal.run(node, standby.driver(), election::isWon);
-      }
       LOG.info("Ready to lead");
       String leaderZnode = election.win();
       LOG.info("Elected as {}", leaderZnode);

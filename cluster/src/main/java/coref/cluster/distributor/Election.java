@@ -70,10 +70,6 @@ final class Election {
     }
   }
 
-  boolean isWon() {
-    return elected.getCount() == 0;
-  }
-
   /** Waits to be elected, and returns the leader's znode. */
   String win() throws InterruptedException {
     elected.await();

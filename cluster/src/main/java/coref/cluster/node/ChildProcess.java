@@ -84,7 +84,7 @@ final class ChildProcess {
     command.addAll(child.jvmOptions());
     node.setting(name() + "-java-options")
         .ifPresent(options -> command.addAll(List.of(options.strip().split("\\s+", -1))));
-    command.addAll(Jvm.untilParentEnds(child.main(), node));
+    command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(Path.of(node.dir()).toFile())

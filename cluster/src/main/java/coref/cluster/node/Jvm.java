@@ -57,11 +57,6 @@ public final class Jvm {
     return options;
   }
 
-  /** The arguments that run a main class on the node's folder, until standard input is closed. */
-  public static List<String> untilParentEnds(Class<?> main, NodeConfig node) {
-    return List.of(ChildMain.class.getName(), main.getName(), node.dir());
-  }
-
   static Path scratch(NodeConfig node, String name) {
     return node.path("tmp").resolve(name);
   }

@@ -35,24 +35,15 @@ public final class SparkExecutor {
   /** Beyond this, a new process is quicker. */
   private static final Duration LEAVING_LIMIT = Duration.ofSeconds(15);
 
-  private final String node;
-  private final String host;
-  private final int cores;
+  private final NodeConfig node;
   private final Site site;
   private final StallGuard stallGuard = new StallGuard();
 
   /** Does all that can be done before there is a driver. */
   public SparkExecutor(NodeConfig node, Site site) throws IOException {
-    this(node.id(), node.address(), node.cores(), site);
-    SparkSettings.applyToExecutor(node);
-  }
-
-  /** In a JVM that has its {@link SparkSettings} already. */
-  SparkExecutor(String node, Address address, int cores, Site site) {
     this.node = node;
-    this.host = address.host();
-    this.cores = cores;
     this.site = site;
+    SparkSettings.applyToExecutor(node);
   }
 
   /**
@@ -63,7 +54,7 @@ public final class SparkExecutor {
    */
   public void serve(Address driver, BooleanSupplier leads)
       throws IOException, InterruptedException {
-    Worker.install(node, site, stallGuard);
+    Worker.install(node.id(), site, stallGuard);
     CompletableFuture<CoarseGrainedExecutorBackend> joined = new CompletableFuture<>();
     Thread spark = new Thread(() -> run(driver, joined), "spark");
     spark.start();
@@ -100,13 +91,14 @@ public final class SparkExecutor {
                 driver.hostAndPort(Port.SPARK_DRIVER));
     // Spark wants a number that it has not seen. It refuses a repeat, and we then start again.
     String id = String.valueOf(new SecureRandom().nextInt(Integer.MAX_VALUE));
+    String host = node.address().host();
     var arguments =
         new CoarseGrainedExecutorBackend.Arguments(
             url,
             id,
             host,
             host,
-            cores,
+            node.cores(),
             NodeClusterManager.APPLICATION,
             Option.empty(),
             Option.empty(),
@@ -121,8 +113,8 @@ public final class SparkExecutor {
                   url,
                   id,
                   host,
-                  Crew.hostOf(node),
-                  SLOTS_A_CORE * cores,
+                  Crew.hostOf(node.id()),
+                  SLOTS_A_CORE * node.cores(),
                   env,
                   Option.empty(),
                   profile) {

@@ -35,12 +35,6 @@ final class SparkSettings {
     setPort("spark.blockManager.port", node, Port.EXECUTOR_BLOCKS);
   }
 
-  /** Its executor is alone, so nobody needs to find its port. Returns its folder. */
-  static Path applyToRehearsal(NodeConfig node, String role) throws IOException {
-    apply(node, role);
-    return node.path("spark").resolve(role);
-  }
-
   private static void apply(NodeConfig node, String role) throws IOException {
     Properties defaults = new Properties();
     try (InputStream in = SparkSettings.class.getResourceAsStream("spark.properties")) {

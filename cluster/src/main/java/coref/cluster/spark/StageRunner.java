@@ -106,7 +106,10 @@ final class StageRunner {
     }
     if (System.nanoTime() - reportedAt > REPORT_EVERY.toNanos()) {
       reportedAt = System.nanoTime();
-      LOG.info("{} still waits for {}", step.work().name(), Lists.transform(live, task -> task.seat().node() + task.order().parts()));
+      LOG.info(
+          "{} still waits for {}",
+          step.work().name(),
+          Lists.transform(live, task -> task.seat().node() + task.order().parts()));
     }
     tasks.failUnless(crew::contains, "its executor has left");
     settle(tasks.await(step, POLL));
