@@ -27,20 +27,16 @@ final class FileBytes implements Bytes {
   /** Each thread keeps a native buffer as large as its largest read. */
   private static final int MOST_AT_ONCE = 64 << 10;
 
-  private static final int LARGEST_LOOKUP = 4 << 10;
-
   private static final ExecutorService CALLER = new Caller();
 
   private final AsynchronousFileChannel channel;
   private final long length;
-  private final Warming warming;
   private volatile Path path;
 
   FileBytes(Path file) throws IOException {
     path = file;
     channel = AsynchronousFileChannel.open(file, Set.of(StandardOpenOption.READ), CALLER);
     length = channel.size();
-    warming = new Warming(length, this::warm, Warming.BACKGROUND);
   }
 
   Path path() {
@@ -66,11 +62,7 @@ final class FileBytes implements Bytes {
   public byte[] copy(long from, int count) {
     requireWithin(from, count);
     byte[] copy = new byte[count];
-    long start = System.nanoTime();
     fill(copy, count, from);
-    if (count <= LARGEST_LOOKUP) {
-      warming.lookupTook(System.nanoTime() - start);
-    }
     return copy;
   }
 
@@ -84,14 +76,6 @@ final class FileBytes implements Bytes {
       crc.update(buffer, 0, count);
     }
     return (int) crc.getValue();
-  }
-
-  private void warm() {
-    try {
-      var unused = checksum();
-    } catch (CorruptSegmentException e) {
-      // It has been closed, or its next reader will find out.
-    }
   }
 
   private void fill(byte[] target, int count, long from) {
