@@ -68,6 +68,7 @@ KINDS = {
     "power-loss-after-large-epoch": Kind(operations.power_loss_after_large_epoch, "loop devices", "a larger --backlog"),
     "all-disks-full": Kind(storage.all_disks_full, "loop devices"),
     "full-disk": Kind(storage.full_disk, "loop devices"),
+    "full-disk-then-power-loss": Kind(storage.full_disk_then_power_loss, "loop devices"),
     "slow-disk": Kind(storage.slow_disk, "loop devices"),
     "clocks-apart": Kind(operations.clocks_apart, "libfaketime"),
     "add-and-drain": Kind(operations.add_and_drain),

@@ -182,8 +182,16 @@ def all_disks_full(scene):
             time.sleep(scene.rng.uniform(10, 30))
 
 
-def full_disk(scene):
-    node = scene.any_holder()
+def full_disk_then_power_loss(scene):
+    """What a full disk did to a node's files shows only when they are read again."""
+    full_disk(scene, scene.holder(scene.rng.choice(["zookeeper-leader", "voter"])))
+    scene.recover()
+    scene.expect_copies()
+    power_loss(scene)
+
+
+def full_disk(scene, node=None):
+    node = node or scene.any_holder()
     try:
         with scene.again_and_again(node.disk.fill, pause=0.2), scene.fault([node]):
             time.sleep(10)
