@@ -10,6 +10,9 @@ Times are CPU-seconds on a 2.3 GHz Xeon VM that was shared with other work, unle
 otherwise. One and the same run varied from 80 to 125 with the load, so most changes were judged by
 their share of the profile.
 
+**The outcome** is 68 CPU-seconds where it was 117, on an idle machine, against Splink's 137
+([the comparison](../docs/comparison.md)). That is half of Splink's, and far from a tenth.
+
 ## What we changed
 
 | change | why it paid |
@@ -17,7 +20,7 @@ their share of the profile.
 | A slot is one value and a count, until mentions disagree; then three arrays. `Election` scores a change in a thread's own scratch rows | It was a dozen objects, and asking for a gain made the change and took it back |
 | A value stays packed until it is compared. A thread remembers its last names and comparisons (`Memo`) | Most values are only counted and written again. An entity's mentions repeat one name, whose keys are now worked out once |
 | `gainAbove` judges a pair by its circumstances and its commonest values, the name last | 72% of pairs stop there |
-| Words are hashed where they lie. Plain JSON lines take a short cut; attributes are one array | Summarizing took half as long, and reading a file about 40% |
+| Words are hashed where they lie. Plain JSON lines take a short cut; attributes are one array | Summarizing went from 13 s to about 6 |
 | An entity's parts refer to the values of its sum | Rows went from 128 to 87 bytes a mention, with the sum now stored from three mentions on |
 
 **`gainAbove` is not a bound.** We looked for an exact one first. A merge can explain a slot's values
@@ -38,9 +41,9 @@ Looking one summary's tokens up in another's happens 20 times a mention, for 19 
 
 | | CPU-seconds in that loop, of all |
 | --- | --- |
-| an index by open addressing, built at the first look | 9.9 of 99 |
-| tokens in order, as they are stored; a binary search for each | 12.6 of 90 |
-| **the same, all searches first and the arithmetic after** | 8.4 of 79 |
+| an index by open addressing, built at the first look (`67a6255`) | 9.9 of 99 |
+| tokens in order, as they are stored; a binary search for each (`61e64a6`) | 12.6 of 90 |
+| **the same, all searches first and the arithmetic after** (`97249a1`) | 8.4 of 79 |
 
 We expected the second to win, since it builds nothing and writes without sorting. It lost: each
 hit or miss is a mispredicted branch, so the searches ran one after another, 46 cycles each. In a
@@ -65,3 +68,12 @@ Each on the ordinary million, on an idle 8-core VM, against 80 CPU-seconds.
   saves, its code loses. Without C2 it is a
   quarter slower. With the default inlining, C2 alone takes 55 s.
 - **Dropping light tokens** (under 0.6 nats) saved 4 s, and cost aminer_authors .002.
+
+## What is left
+
+Of about 80 s on the 8-core VM: the first sampling by name 16, scoring offers 13, the compiler 11 to 16,
+summarizing and dispatching 8, the fit 5, the key index 5, the collector with its fresh pages 5, the
+later sampling 4, reading 3. No method has more than 5%. A run allocates 41 GB, and even look-ups in
+small tables miss the cache. A tenth of Splink's would be 14 s, which the compiler and the fit alone
+exceed. It would take a corpus of many millions to spread those, and stages that pass no bytes within
+one process, which would give up running the same code as a cluster.
