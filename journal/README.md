@@ -37,6 +37,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Compaction](compaction.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)
+- [Three copies in place of five](three-copies.md)
 - [Searching by name without asking every shard](name-search.md)
 
 **The cluster and its promises**

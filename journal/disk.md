@@ -1,7 +1,10 @@
 # Where a node's disk goes
 
+This is the first of two entries, and its figures are those of five copies. [Three copies](three-copies.md) later met the target, only just.
+The two programs that it replays with are in `74c4460`.
+
 **The target** is 3 million mentions in 6 GiB, all included: 2,150 bytes a mention, for five copies.
-**It is missed.** In a replay, the segments of such a node take about 7 GiB at rest and 9.5 to 11 at
+**It was missed.** In a replay, the segments of such a node take about 7 GiB at rest and 9.5 to 11 at
 the peaks. We expect a disk of 8 GiB to hold 2 million, and have not tried that on real nodes. Before
 this work, those filled theirs at 1.1 million.
 

@@ -47,3 +47,10 @@ the disk, for 6.5 KB each, where a fault had read a megabyte.
 `SegmentFolderTest`, with the failing test unchanged, passed 36 times of 36 in twelve JVMs on two cores: on JDK 17 and 25, alone and beside three
 threads that allocate without pause. A sibling test demanded that an estimate of size fetch the file. An estimate no longer reads the file, so the test now demands
 the same estimate, then every row, and the same number of fetches.
+
+## Warming files lost
+
+At 2.5 million mentions a node, a search makes about 75 reads, and a third of them miss a cold page cache. On such a VM, 40,000 random reads of 200 MB took 2.0 s of CPU
+from cold, and 0.5 s if a file was read whole after its 64th miss. So we built that (`a50da67`), and gave it to two of five nodes that held 3 million mentions each, under 500 queries a second
+while a day came in. Their servers read 90 to 400 MB every ten seconds and did not stop; the others mostly 25 to 50. They used no less CPU. We had assumed that what queries read fits the cache, and beside an
+epoch it seems not to. We took it out (`54a39b4`). Fewer reads would help: most are scans of the lexicon through each layer, which no filter can skip.
