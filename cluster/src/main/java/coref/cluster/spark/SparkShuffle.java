@@ -6,10 +6,11 @@ import static java.util.stream.Collectors.groupingBy;
 import coref.cluster.spark.Block.Holder;
 import coref.store.DiskReserve;
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
@@ -31,7 +33,11 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.ShuffleBlockId;
 import scala.Option;
 
-/** Spark's shuffle files and its transfer service, with one request for each other executor. */
+/**
+ * Spark's shuffle files and its transfer service, with one request for each other executor. Each
+ * block ends in a CRC-32C: a mention's text passes through here, and what is stored then replaces
+ * the log's copy.
+ */
 final class SparkShuffle implements Shuffle {
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -73,7 +79,8 @@ final class SparkShuffle implements Shuffle {
     long[] lengths = new long[partitions.lastKey() + 1];
     long total = 0;
     for (var partition : partitions.entrySet()) {
-      lengths[partition.getKey()] = partition.getValue().stream().mapToLong(p -> p.length).sum();
+      lengths[partition.getKey()] =
+          partition.getValue().stream().mapToLong(p -> p.length).sum() + Integer.BYTES;
       total += lengths[partition.getKey()];
     }
     File file = resolver.createTempFile(resolver.getDataFile(shuffle, task));
@@ -81,9 +88,7 @@ final class SparkShuffle implements Shuffle {
       DiskReserve.require(file.toPath().getParent(), total);
       try (OutputStream out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES)) {
         for (List<byte[]> pieces : partitions.values()) {
-          for (byte[] piece : pieces) {
-            out.write(piece);
-          }
+          writeBlock(pieces, out);
         }
       }
       commit(shuffle, task, lengths, file);
@@ -152,11 +157,23 @@ final class SparkShuffle implements Shuffle {
     return new ShuffleBlockId(shuffle, block.task(), block.partition());
   }
 
-  private static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
-    byte[] bytes = new byte[Math.toIntExact(buffer.size())];
-    try (InputStream in = buffer.createInputStream()) {
-      if (in.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-        throw new IOException("A block is shorter than its " + bytes.length + " bytes");
+  static void writeBlock(List<byte[]> pieces, OutputStream out) throws IOException {
+    CRC32C checksum = new CRC32C();
+    for (byte[] piece : pieces) {
+      checksum.update(piece);
+      out.write(piece);
+    }
+    new DataOutputStream(out).writeInt((int) checksum.getValue());
+  }
+
+  static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(Math.max(0, buffer.size() - Integer.BYTES))];
+    try (DataInputStream in = new DataInputStream(buffer.createInputStream())) {
+      in.readFully(bytes);
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes);
+      if (in.readInt() != (int) checksum.getValue()) {
+        throw new IOException("A block of " + bytes.length + " bytes is damaged");
       }
     }
     return bytes;
