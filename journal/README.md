@@ -50,6 +50,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
 - [Spark without a master](spark-without-a-master.md)
 - [Removing the squares, without cells](squares-without-cells.md)
+- [Losing a node at peak load](losing-a-node-at-peak.md)
 - [An outside check of the promises](an-outside-check.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 
@@ -58,6 +59,8 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
 - [The cost of a score](the-cost-of-a-score.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
+- [One exchange, from three nodes to a thousand](one-exchange.md)
+- [Slow nodes get fewer shards](slow-nodes.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md)

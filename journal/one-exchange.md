@@ -27,7 +27,7 @@ Only the last was built.
 Spark still launches the tasks, watches the executors, and stores and serves the shuffle files. What it cannot do is split
 a task: its lineage repeats whole ones, and no other node has the files of all four of a task's shards. So the driver keeps the lineage by
 shard (`Lineage`), and one rule replaces Spark's retries, recomputation and speculation: *find the earliest step with shards whose
-output cannot be had, and run those* (`StageRunner`). That is a departure from the starting design, and about 500 lines.
+output cannot be had, and run those* (`StageRunner`). That is a departure from the starting design, and about 600 lines.
 
 Once the driver knows where every output is, it can name a task's blocks in the task. Nobody asks for map statuses any more.
 The job's code goes along too (`InlineBroadcasts`). A task had needed about seven round trips in a row before it could begin, and now needs the two
@@ -38,7 +38,13 @@ blocks and drops three quarters of them. A block can hold the mail of a shard th
 deduplicated. Both rest on stages being pure; a second run whose size differs fails the attempt.
 
 Above 64 cores the tasks stand in a square grid, and a job of relays runs between two stages (`Routes`). The grid has nothing to do with
-where bookies or copies are, so the exchange needs no cells. The 64 is an estimate and was not tuned. One thing still grows with the square: each
+where bookies or copies are, so the exchange needs no cells. The 64 is an estimate and was not tuned.
+
+At first all mail took the relays. On 128 real nodes (`b3025bc`), in an epoch of 26 million, that cost about 55 s of 160: `Offer` sent 130 MB from each node, twice, and its blocks
+would have been of a megabyte anyway. Since `47b98e3` a shard with 64 KB for each task sends straight. Each shard decides for itself, since a shard that runs again
+must take the same way: the relays that survive have or lack its mail already. The gain has not been measured at that size.
+
+One thing still grows with the square: each
 task carries the table from shards to tasks, two bytes a shard. That is 0.7 MB a job at 300 nodes, and 8 MB at 1,000.
 
 ## Measured

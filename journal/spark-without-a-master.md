@@ -1,5 +1,8 @@
 # Spark without a master, and tasks that stay with their shards
 
+Since this was written, [the exchange](one-exchange.md), [the rule for slow nodes](slow-nodes.md) and
+[the failover](losing-a-node-at-peak.md) have been replaced. There is still no master.
+
 **The problem.** A node has one core and 4 GiB for all of its JVMs. Spark's standalone mode adds a worker
 JVM to each, and a master that must not be a single point of failure. The early trial had also found
 three traps: a paused driver kept every executor (9 runs of 9), a worker that was restarted after a partition

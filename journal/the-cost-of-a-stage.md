@@ -69,3 +69,5 @@ A day of 210,000 on a base of 7 million (`48ef59b`) is a large epoch, with a tas
 second; one such epoch took 22 s under 500. Its cheapest stage again cost over 400 ms. An exchange that gathers blocks by node, while
 tasks stay by shard, is the next thing to build, and two hops will need it anyway. All runs are in
 [real-nodes.csv](../bench/results/real-nodes.csv).
+
+That exchange [was built](one-exchange.md), and replaced both designs. `bench/stage-overhead` has since lost its `large`, and takes the cores of a node.

@@ -1,0 +1,59 @@
+# Losing a node at peak load
+
+**The problem.** On eight one-core nodes under 2,000 queries and 1,040 mentions a second, the independent checker found an epoch
+45 s late after a voter's node was cut off (we allow 20), and 97 s late after the distributor's node was lost (we allow 60).
+
+All runs here are on eight VMs of one core and 4 GiB (AMD EPYC), one run each:
+`coref bench --url ... --total-cores 8 --mentions N --days 1 --pace 1040`, with a node cut off by a packet filter. The VMs' network is a tunnel on the
+same core, and their hosts were busy: up to 18% of a core was stolen. "Late" is the gap between two snapshots, less the gap before it.
+
+## Why a cut stalled the epoch
+
+We reproduced it at `3ee599f`, on a base of 2 million. An epoch that had taken 31 to 36 s took 106. The log showed:
+
+1. After 6 s the executor was given up, and **all 16 stages so far ran again** on every node, as a small epoch had to.
+2. The cut-off executor exited after ten failed heartbeats. When the cut healed, a new process joined, **took its shards back cold**, and
+   held up every stage. It was exempt from being rested for its first 40.
+3. The next epoch then had 115,000 mentions.
+
+[The new exchange](one-exchange.md) mends the first. For the second, silence no longer ends an executor: the driver passes over it after 3.5 s and
+uses it again when it is heard (`Heartbeats`). One that does start cold gets [few shards](slow-nodes.md).
+
+At `b3025bc`, on a base of 200,000, a voter's node cut off for 25 s made the epoch **12 s late**.
+
+## The distributor
+
+| | base | fault until published | late | |
+| --- | --- | --- | --- | --- |
+| executors outlive their driver; the next in line has started Spark (`b3025bc`) | 200,000 | 93 s | 85 s | the executors took 10 s to join, and the epoch 71 s |
+| only threads that compute are niced; the standby opens the storage too (`47b98e3`) | 100,000 | 58 s | **52 s** | 5 s and 35 s |
+| the standby also rehearses (`afc346a`) | 100,000 | 54 s | 51 s | 2 s and 30 s, for a sixth more mentions |
+
+In the last two the node also led ZooKeeper, and the election alone took 14 s. Their clusters were only four minutes old.
+
+**We had blamed cold executors, and keeping them warm gained little.** It is worth having: Spark's executor can be stopped and another started in the
+same JVM, once no task of the old one is left. But the new one's threads inherited the old priority, and that was the larger cause.
+
+## Priorities
+
+To let queries go first, an executor had lowered *all* its threads to nice 10. An epoch of 24,000 mentions took 4 s without queries and 21 s with them, although
+nodes were often a third idle. A stage passes through a dozen threads that do next to nothing: network, dispatcher, block server. Behind a busy server each woke late.
+
+We tried it by hand on the running cluster (`b3025bc`), with `renice` on every thread but the tasks' and the optimizing compiler's:
+
+| | nice 10 | nice 0 | nice 10 again |
+| --- | --- | --- | --- |
+| an epoch | 16.6, 12.7 s | 7.2, 7.4, 7.7, 8.4, 6.8, 6.4, 5.9, 5.1 s | 8.8, 9.3, 10.6 s |
+| its exchange, all cores together | 22.6, 21.1 s | 5.1 to 7.5 s | 16.1, 17.7, 17.7 s |
+
+The cluster was still warming up, which is why the first column is above the last. Since `3135b04` only tasks, the epoch's own thread, the optimizing
+compiler and the garbage collector give way. We did not measure what that does to the queries' p99.
+
+## The rehearsal, which lost
+
+A new driver takes a quarter of its core for over a minute, and its node's executor gets 5 to 15%. So we had the standby start an
+executor of its own and run 200 empty stages. It saved a few seconds, no more than two runs differ. It took 70 s on a busy core, and the next standby began
+it just as the cluster was catching up. It also needed one more port. Removed in `9e26a2e`.
+
+What is left is 10 to 14 s for the session, and an epoch that holds a minute's mentions and runs on seven nodes, one of them busy with a cold driver.
+The margin is thin, and a slower machine will miss the 60 s.
