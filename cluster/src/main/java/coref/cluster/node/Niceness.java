@@ -20,10 +20,12 @@ import org.slf4j.LoggerFactory;
  */
 public enum Niceness {
   /** Every stage waits for it, so it goes before the executor. */
-  DISTRIBUTOR(7),
+  DISTRIBUTOR(3),
 
-  /** Much more, and a busy server would stretch its pauses past a heartbeat's. */
-  EXECUTOR(10),
+  /**
+   * A third of a server thread's share. At 10, an overload of queries all but stopped the epochs.
+   */
+  EXECUTOR(5),
 
   /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
   SERVER_COMPILER(6);
