@@ -44,6 +44,9 @@ the stand-in or the fourth row above). One run each, on a shared 32-core Xeon VM
 At `db67f0b` (seed 101), five silent leaders paused ingest for 4.6 to 5.4 s, and four other silent nodes for 3.1 to 3.4 s. The worst was a
 leader that was cut off for only 1.7 s: the others found it again just before it stepped down, which cost 6.2 s of 503s and 7.4 s of ingest.
 
+The election and the dead bookie can still come one after the other: if a group was on its bookies when the leader fell silent, the next waits
+behind it. That paused one gateway's ingest for 8.0 s (`7488e21`, seed 78).
+
 ## What we did not do
 
 Three of the four seconds that remain are `syncLimit`, and the 3 s of a plain loss are the bookies' time-out. Both could be halved. But
