@@ -73,6 +73,24 @@ Three local nodes, each pinned to a core of a shared Xeon VM, `bench/queries/run
 The optimizing compiler still takes 9 to 14 CPU-seconds of the first two minutes under load. Without it a server took 33-35% of its core, against 21-33%.
 A node that restarts under a full load has no time to rehearse.
 
+## Where that leaves us
+
+`coref bench --url ... --total-cores 8 --mentions 2000000`, the same eight VMs, days of 60,000. The commits differ by much other work, and
+the tunnel had grown from 44 machines to 244, which alone takes about a tenth of each core.
+
+| | a day | p50 / p99, ms | errors |
+| --- | --- | --- | --- |
+| a draft of `db67f0b`, 3 days | 55-116 s | 5.9 / 267 | 0 |
+| `7488e21`, `--warm-up 90`, 4 days | 23-33 s | 23 / 406 | 0 |
+| the same servers again, 3 days | 26-32 s | 24 / 360 | 0 |
+
+**The target of 50 ms is missed by far, and the latency is worse than it was,** as the cores are now full where they used to wait. A server still
+takes a quarter of its core, which is 1 ms a query. Part of the tail is the host's: in the last run, a real-time thread that only sleeps found
+its VM stopped for 5 to 35 ms at a time, 3 to 16% of the time, and a search waits for a node nine times in a row. We have not accounted for the rest.
+
+All of this is with shards that fit in memory. At 2.5 million mentions a node they do not, and a new search then costs some 75 reads of files, most of
+them for the lexicon's ranges in every layer. That is the next bottleneck.
+
 ## Not built
 
 - The exact name and the lexicon in one step would save 7% of a search's round trips, and add the dearest scans for common names.
