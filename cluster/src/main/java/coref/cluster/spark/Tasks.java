@@ -108,7 +108,7 @@ final class Tasks {
   /**
    * For each node, its time for an ordinary shard of a stage that has just ended. That leaves out
    * its slowest, since a heavy shard is slow anywhere. A task that has been overtaken by one that
-   * began later counts with its time so far.
+   * began later counts as if it were still at its first shard.
    */
   Map<String, Double> nanosAShard(Step stage) {
     Map<String, LongSummaryStatistics> shardsOf = new HashMap<>();
@@ -120,7 +120,7 @@ final class Tasks {
     for (Running task : running.get(stage)) {
       if (done.get(stage).stream().anyMatch(end -> end.task.repeats(task))) {
         double soFar = System.nanoTime() - task.began;
-        nanos.put(task.seat.node(), soFar / task.order.parts().size());
+        nanos.put(task.seat.node(), soFar);
       }
     }
     return nanos;
