@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +76,21 @@ class SparkWorkersTest {
     }
   }
 
+  /** Gossip, but on node_1 a task makes a file and then never ends. */
+  private record Announced(String file) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      if (Worker.ofThisProcess().node().equals("node_1")) {
+        try {
+          Files.writeString(Path.of(file), "");
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      new Faulty(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
+    }
+  }
+
   @BeforeAll
   static void start() throws IOException {
     Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
@@ -111,12 +127,13 @@ class SparkWorkersTest {
       assertThat(workers.reports())
           .singleElement()
           .satisfies(report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * Long.BYTES));
+      // One that is silent at the end of an epoch keeps its files until its next task.
+      awaitExecutors();
     }
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
     while (!shuffleFiles().isEmpty()) {
       Thread.sleep(100);
-      rig.driver.begin(BASE, 0).close();
     }
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
   @Test
@@ -142,19 +159,19 @@ class SparkWorkersTest {
 
   @Test
   @Order(4)
-  void aPausedExecutorChangesNothingAndComesBack() throws Exception {
-    List<Map<String, Long>> tallies = new ArrayList<>();
-    try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
-      for (int stage = 0; stage < STAGES; stage++) {
-        if (stage == FAULTY_STAGE) {
-          rig.signal("node_1", "STOP");
-        }
-        tallies.add(workers.run(GOSSIP).sums());
-      }
+  void anExecutorThatIsPausedInATaskChangesNothingAndComesBack() throws Exception {
+    Path inTask = dir.resolve("in-task");
+    var epoch = new FutureTask<>(() -> epoch(rig.driver, new Announced(inTask.toString())));
+    new Thread(epoch).start();
+    while (!Files.exists(inTask) && !epoch.isDone()) {
+      Thread.sleep(5);
+    }
+    rig.signal("node_1", "STOP");
+    try {
+      assertThat(epoch.get()).isEqualTo(expected);
     } finally {
       rig.signal("node_1", "CONT");
     }
-    assertThat(tallies).isEqualTo(expected);
 
     awaitExecutors();
     assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
