@@ -67,4 +67,4 @@ times the rate at which a node is meant to resolve, so we left it.
 Two radix sorts of hashed ids stand in for hash tables, and the file is read a second time to name a
 line at fault. Two of 20 million ids have the same 64-bit hash about once in 100,000 files, and would be
 refused as repeated. Scoring 3 billion mentions needs more than one process, and is not built: the sums
-add up over any partition by entity, and the truth needs no file.
+add up over any partition by entity, and the truth needs no file. (It was later: [`coref evaluate-shares`](../docs/corpus.md#coref-evaluate).)

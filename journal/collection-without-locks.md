@@ -1,5 +1,7 @@
 # Deleting blobs while distributors come and go
 
+A node's copies, in the last paragraph, are now the exception: it [reads its bookie's files](three-copies.md).
+
 **The problem.** Duplicate tasks and failed attempts leave blobs that no snapshot names. So does an
 attempt that is about to be published. A distributor that was paused may wake up and collect, and a
 publish may take effect after its caller has given up. There were no rival designs to measure here;

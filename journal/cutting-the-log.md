@@ -6,7 +6,7 @@ A cut must hold every acknowledged mention (promise 5), and every later cut must
 BookKeeper does not tell a reader where an open ledger ends: the last-add-confirmed that bookies know lags the
 writer's. The starting design said to ask each gateway, and to fence the ledger of one that does not answer.
 
-Working through issue 4's faults on paper showed that fencing is unsafe here. To recover an open ledger, BookKeeper
+Working through the faults that we have to survive, on paper, showed that fencing is unsafe here. To recover an open ledger, BookKeeper
 reads forward until `write quorum - ack quorum + 1` bookies say "no such entry". At 3/3/3 that is **one** bookie. A
 bookie that is back with an old copy of its disk says just that, with a valid cookie, and the ledger is closed short of
 acknowledged entries. BookKeeper's auto-recovery opens ledgers the same way.

@@ -19,7 +19,7 @@ bounded for the cluster, but not for one heap.
 | most of a giant revised at once | the same path (seen in the code; 100,000 still fitted in 1 GB) | a few thousand go home and keep the id; the rest start afresh |
 | 160,000 mentions with contexts of 2,500 characters | the sample took 241 MB, and the fit ran out of 600 MB | a long mention counts as several; the fit runs in 500 MB |
 | a refit in `serve` | a slice was 200,000 mentions a shard, whatever the heap | it is bounded as the backlog is |
-| a letter newer than Java 17, filed on one JVM and revised on another | the directory would take back other terms than it had counted, which fails the epoch (seen in the code) | ICU's tables only, pinned by `WordsTest` |
+| a letter newer than Java 17, filed on one JVM and revised on another | the directory would take back other terms than it had counted, which fails the epoch (seen in the code) | ICU's tables only, pinned by `SearchWordsTest` |
 | a context of 200,000 combining marks | 38 s to resolve that one mention | at most 30 marks a letter |
 | 20,000 rivals of a 400 KB body | 20 s, as each reread the body | rivals are ranked among themselves first |
 

@@ -1,5 +1,7 @@
 # Memory for the shards
 
+The mapping, and `ReadAhead` with it, has since given way to [reading by position](reading-by-position.md). The heaps still shrink.
+
 **The problem.** With 2 million mentions on eight nodes of one core and 4 GiB, queries had a p99 of about 200 ms during a day.
 With 7 million it was 8.9 s, and 1,214 of 375,298 failed. (`48ef59b`, AMD EPYC VMs, 2,000 queries a second:
 `coref bench --url ... --total-cores 8 --mentions 7000000 --days 3`.)

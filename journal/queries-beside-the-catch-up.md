@@ -1,5 +1,7 @@
 # Queries beside the catch-up
 
+Later, [early hedges went and a rehearsal came](packets-for-each-query.md), and [fewer threads give way](losing-a-node-at-peak.md#priorities) to the queries.
+
 ## The problem
 
 The target is 2,000 queries a second at a p99 of 50 ms, on eight one-core nodes that resolve a day meanwhile.

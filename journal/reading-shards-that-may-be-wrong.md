@@ -1,5 +1,7 @@
 # Reading from nodes that may be stale, paused or gone
 
+A request now carries [a hash of its segments](squares-without-cells.md#what-we-built) in place of their list. The reasoning is the same.
+
 ## The problem
 
 A shard server may wake from a long pause, or come back with last week's disk. It may also have loaded

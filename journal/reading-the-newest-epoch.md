@@ -1,5 +1,7 @@
 # Reading the newest epoch: a round for each request, or a lease
 
+The lease now lasts 1.5 s and is given back early: see [the last section](#later-leases-are-given-back-after-all).
+
 ## The problem
 
 No request may be answered from an older epoch than one that any client has seen (promise 3). A ZooKeeper read can be
@@ -31,7 +33,7 @@ one would cost the full term anyway. It was not built.
 ## A silent voter
 
 A session leaves a silent voter only after two thirds of its timeout: 6.7 s of a 10 s session. The gateways attached to it would
-fail queries for that long, and issue 4 allows none to fail. So a gateway holds two sessions, on disjoint halves of the voters,
+fail queries for that long, and the loss of one node may fail none. So a gateway holds two sessions, on disjoint halves of the voters,
 and repeats a round on the other after 100 ms. With each follower's node paused in turn, none of 64,000 reads failed and the
 slowest took 114 ms. With the leader paused, reads failed for about 4 s (8,060 of them), of which 3 s is `syncLimit`.
 

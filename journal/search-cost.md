@@ -1,5 +1,7 @@
 # Where the search's time went
 
+[What a day's mention costs the search](newcomers.md) and [the cost of a score](the-cost-of-a-score.md) go on from here, and have newer figures.
+
 All figures: a 32-core Xeon VM at 2.3 GHz, shared with other work (load 20 to 130), so they are CPU
 times and good to about a quarter. Counts are exact. Profiles are from Java Flight Recorder.
 

@@ -1,5 +1,7 @@
 # Segment files: a format of our own, against RocksDB's and Lucene's
 
+Since this was written, files are [read by position](reading-by-position.md) and not mapped, and are kept in [three copies](three-copies.md), not five.
+
 **The problem.** Nearly all that a stage or a query does with a shard is to read one row by a random
 key, through a stack of about ten immutable files. A new mention has about five keys in the key index
 alone, and many lookups find nothing. Each byte is kept five times (three bookies, two serving

@@ -3,7 +3,7 @@
 **The problem.** The starting design divides a large cluster into cells of about 32 nodes, each with bookies
 of its own, because an early trial had found two things that grow with the square of the cluster: an exchange
 from all to all, and every BookKeeper client watching every bookie. The exchange now takes two hops over a grid of its own
-([the cost of a stage](the-cost-of-a-stage.md)). For the rest, we read through what each node asks of ZooKeeper and of its peers,
+([one exchange](one-exchange.md)). For the rest, we read through what each node asks of ZooKeeper and of its peers,
 and multiplied. **The figures in this table are arithmetic, not measurements:** 300 nodes, 1,200 shards, and 100 segments a shard.
 
 | what each node did | on 300 nodes | now |

@@ -1,5 +1,7 @@
 # Pure stages over sharded tables, and an entity's home
 
+An epoch now has about 20 stages, and [cheaper ones](one-exchange.md). The design is as below.
+
 **The problem.** One algorithm has to run on threads and on Spark, which reruns and duplicates
 tasks. A day may cost only what it touches, so state is read at random from disk. And an entity must
 have exactly one owner in a round, yet be found by its id for years.

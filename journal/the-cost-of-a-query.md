@@ -1,5 +1,7 @@
 # The cost of a query
 
+The optimizing compiler [came back](queries-beside-the-catch-up.md), and on real machines [packets](packets-for-each-query.md) turned out to cost more than all that is here.
+
 All figures are from a 32-core Xeon VM at 2.3 GHz that was busy with other work, at times three times
 over. CPU times repeat to about a fifth; latencies there mean little.
 

@@ -1,5 +1,7 @@
 # The cost of a stage
 
+Both designs below have been replaced by [one exchange](one-exchange.md).
+
 **The problem.** An epoch should take about 5 s when it has little to do. We planned for 20 stages, and
 real epochs had 25 to 45. So what a stage costs when it does nothing decides how fresh the answers are.
 

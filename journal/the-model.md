@@ -1,5 +1,7 @@
 # The model: three factors, and what it took to make them behave
 
+Later changes: [serial numbers](serial-numbers.md), [recall in a vast corpus](recall-in-a-vast-corpus.md), and [the cost of a score](the-cost-of-a-score.md), which overtakes the times here.
+
 **The problem.** [Two early models](two-early-models.md) each won on some data and lost on other
 data. We needed one that is right for registers with households, for noisy lists, for text about one
 name and for a few hundred mentions; that stays small at 3 billion; and whose changes cost what they
