@@ -1,7 +1,15 @@
 # The journal
 
 One file for each design decision: the problem and how we knew, the options with their numbers, why
-we chose, and what we got wrong. An entry's figures are those of the commit that it names.
+we chose, and what we got wrong. An entry's figures are those of the commit that it names. Where a later
+entry has overtaken it, its first lines say so. "The starting design" and "the early trials" are a sketch
+and some throwaway prototypes from before this repository.
+
+**The three failures** of distributed search. Begin here.
+
+- Skew: [one name on a quarter of the mentions, and one entity](skew.md)
+- Reshuffling: [what the search proposes, and who owns what](moves-and-placement.md), with the paper's baselines
+- Waste: [where the search's time went](search-cost.md), and [what a day's mention costs it](newcomers.md)
 
 **The model and the data**
 
@@ -15,9 +23,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 **The search**
 
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
-- [What the search proposes, and who owns what](moves-and-placement.md), with the paper's baselines
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
-- [Where the search's time went](search-cost.md)
 - [Refitting without stopping](refit-beside-the-epochs.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
 
@@ -40,7 +46,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Three copies in place of five](three-copies.md)
 - [Searching by name without asking every shard](name-search.md)
 
-**The cluster and its promises**
+**The promises**
 
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
@@ -48,20 +54,26 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 - [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
+
+**Epochs on many nodes**
+
 - [Spark without a master](spark-without-a-master.md)
-- [Removing the squares, without cells](squares-without-cells.md)
-- [Losing a node at peak load](losing-a-node-at-peak.md)
-- [An outside check of the promises](an-outside-check.md)
-- [Fuzzing that luck cannot fail](fuzzing.md)
-
-**Speed**
-
-- [Measuring the main job without flattering it](measuring-the-main-job.md)
-- [The cost of a score](the-cost-of-a-score.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
 - [One exchange, from three nodes to a thousand](one-exchange.md)
 - [Slow nodes get fewer shards](slow-nodes.md)
+- [Losing a node at peak load](losing-a-node-at-peak.md)
+- [Removing the squares, without cells](squares-without-cells.md)
+
+**Speed**
+
+- [The cost of a score](the-cost-of-a-score.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md)
 - [Memory for the shards](memory-for-the-shards.md)
+
+**Testing and measuring**
+
+- [An outside check of the promises](an-outside-check.md)
+- [Fuzzing that luck cannot fail](fuzzing.md)
+- [Measuring the main job without flattering it](measuring-the-main-job.md)
