@@ -19,6 +19,7 @@ import java.util.List;
  * <pre>
  * members   {@link Members}
  * stamp     the epoch that wrote the row, and whether the id had been published
+ * absorbed  if the stamp says so: how many, and each {@link Absorbed}
  * sum       the summary of all the parts; left out if they are few and none is sealed
  * mentions  for each listed handle: whether it is fresh, and its summary
  * sealed    for each sub-entity: its number of pages, its fresh count, its keys and its summary
@@ -33,6 +34,10 @@ public final class StoredEntity {
   /** Fewer mentions than this are quickly added up. */
   private static final int SUMMED_FROM = 3;
 
+  private static final int PUBLISHED = 1;
+  private static final int HAS_ABSORBED = 2;
+  private static final int FLAGS = 2;
+
   private static final byte[] LEFT_OUT = new byte[0];
 
   private final long id;
@@ -41,6 +46,7 @@ public final class StoredEntity {
   private final long stamp;
   private final boolean current;
   private final boolean published;
+  private final List<Absorbed> absorbed = new ArrayList<>(0);
   private final byte[] sum;
   private final ByteReader rest;
   private Summary summary;
@@ -55,8 +61,11 @@ public final class StoredEntity {
     rest = new ByteReader(row);
     members = Members.readFrom(rest);
     stamp = rest.varint();
-    current = stamp >> 1 == epoch;
-    published = !current || (stamp & 1) == 1;
+    current = stamp >> FLAGS == epoch;
+    published = !current || (stamp & PUBLISHED) != 0;
+    for (int left = (stamp & HAS_ABSORBED) == 0 ? 0 : rest.count(); left > 0; left--) {
+      absorbed.add(Absorbed.readFrom(rest));
+    }
     sum = rest.bytes();
   }
 
@@ -66,6 +75,11 @@ public final class StoredEntity {
   }
 
   public static byte[] row(List<Part> parts, Summary sum, boolean published, long epoch) {
+    return row(parts, sum, List.of(), published, epoch);
+  }
+
+  public static byte[] row(
+      List<Part> parts, Summary sum, List<Absorbed> absorbed, boolean published, long epoch) {
     List<Part> mentions = new ArrayList<>(parts.size());
     List<Part> sealed = new ArrayList<>(0);
     List<Page> pages = new ArrayList<>(0);
@@ -77,7 +91,12 @@ public final class StoredEntity {
     Arrays.setAll(handles, i -> mentions.get(i).handle());
     ByteWriter out = new ByteWriter();
     new Members(handles, pages).writeTo(out);
-    out.varint(epoch << 1 | (published ? 1 : 0));
+    out.varint(
+        epoch << FLAGS | (published ? PUBLISHED : 0) | (absorbed.isEmpty() ? 0 : HAS_ABSORBED));
+    if (!absorbed.isEmpty()) {
+      out.varint(absorbed.size());
+      absorbed.forEach(one -> one.writeTo(out));
+    }
     boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
     out.bytes(summed ? Part.pack(sum) : LEFT_OUT);
     ByteWriter packed = new ByteWriter();
@@ -110,7 +129,7 @@ public final class StoredEntity {
     }
     ByteWriter out = new ByteWriter();
     new Members(new long[0], List.of()).writeTo(out);
-    return out.varint(entity.stamp).bytes(entity.sum).toBytes();
+    return out.varint(entity.stamp & ~HAS_ABSORBED).bytes(entity.sum).toBytes();
   }
 
   public long id() {
@@ -120,6 +139,11 @@ public final class StoredEntity {
   /** Whether a snapshot has shown this id. */
   public boolean published() {
     return published;
+  }
+
+  /** The ids that were retired into it in this epoch. */
+  public List<Absorbed> absorbed() {
+    return current ? absorbed : List.of();
   }
 
   public long size() {

@@ -29,6 +29,11 @@ final class Outcomes {
     mail.send(Channels.ENTITIES, entity).key(entity).bytes(new byte[0]).signed(successor);
   }
 
+  /** Takes back the redirect of an id that was retired in an earlier stage of this epoch. */
+  static void revive(long entity, Mail mail) {
+    mail.send(Channels.REVIVALS, entity).key(entity);
+  }
+
   static void assign(long handle, Assignment assignment, Mail mail) {
     mail.post(Channels.ASSIGNMENTS, handle).bytes(assignment.toRow());
   }
@@ -44,6 +49,7 @@ final class Outcomes {
   static void apply(Context context, Shard shard, Mail mail) {
     Lookup lookup = new Lookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, mail);
+    mail.receive(Channels.REVIVALS, in -> shard.delete(Tables.REDIRECTS, in.key()));
     applyPages(lookup, shard, mail);
     mail.byKey(
         Channels.ASSIGNMENTS,

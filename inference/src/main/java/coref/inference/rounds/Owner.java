@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.hierarchy.Absorbed;
 import coref.inference.hierarchy.Lineage;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
@@ -17,9 +18,9 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Model;
-import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -118,21 +119,34 @@ final class Owner {
   private void record(SuperEntity group, List<Whole> after) {
     Lineage lineage = new Lineage(group.before, after);
     entitiesMade += after.size() - group.before.size();
+    List<Absorbed> absorbed = new ArrayList<>(0);
+    group.before.forEach(entity -> absorbed.addAll(entity.absorbed()));
     for (Lineage.Retired retired : lineage.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
+      if (redirects && retired.successor() != Ids.NONE) {
+        absorbed.add(Absorbed.of(entity));
+      }
       postings(entity.id(), group.host).update(listed(entity), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
-      record(group, lineage.forebear(heir), after.get(heir));
+      List<Absorbed> its = new ArrayList<>(absorbed);
+      List<Part> parts = after.get(heir).parts();
+      its.removeIf(one -> !one.goesWith(parts));
+      record(group, lineage.forebear(heir), after.get(heir), its);
     }
   }
 
-  private void record(SuperEntity group, StoredEntity forebear, Whole whole) {
+  private void record(
+      SuperEntity group, StoredEntity forebear, Whole whole, List<Absorbed> absorbed) {
     List<Part> parts = whole.parts();
     List<Part> old = forebear == null ? List.of() : forebear.parts();
-    long id = forebear == null ? mint(group.host, parts.get(0)) : forebear.id();
+    long revived = forebear == null ? revive(absorbed, parts, group) : Ids.NONE;
+    long id =
+        forebear != null
+            ? forebear.id()
+            : revived != Ids.NONE ? revived : mint(group.host, parts.get(0));
     int joined = 0;
     for (Part part : parts) {
       if (part.entity() != id) {
@@ -151,8 +165,8 @@ final class Owner {
       return;
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
-    boolean published = forebear != null && forebear.published();
-    store(id, sealed, whole.summary(), published);
+    boolean published = forebear == null ? revived != Ids.NONE : forebear.published();
+    store(id, StoredEntity.row(sealed, whole.summary(), absorbed, published, context.epoch()));
     Postings postings = postings(id, group.host);
     if (forebear != null) {
       postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
@@ -161,6 +175,18 @@ final class Owner {
     } else {
       postings.update(List.of(), sealed, ALL_KEYS, Curiosity.ALL);
     }
+  }
+
+  /** Takes the id that the parts are owed out of the list, if an earlier stage retired one. */
+  private long revive(List<Absorbed> absorbed, List<Part> parts, SuperEntity group) {
+    for (Absorbed one : absorbed) {
+      if (one.isOwedTo(parts) && group.before.stream().noneMatch(old -> old.id() == one.id())) {
+        absorbed.remove(one);
+        Outcomes.revive(one.id(), mail);
+        return one.id();
+      }
+    }
+    return Ids.NONE;
   }
 
   private Curiosity curiosity(StoredEntity before, Whole after, boolean shrank) {
@@ -193,14 +219,13 @@ final class Owner {
       newcomer.parts().forEach(part -> assign(part, host.id()));
       effort.merge(newcomer.size());
     }
-    store(host.id(), joined.parts(), joined.summary(), true);
+    store(host.id(), StoredEntity.row(joined.parts(), joined.summary(), true, context.epoch()));
     entitiesMade -= newcomers.size();
     gain += gained;
   }
 
   /** Most entities are sampled at home, and nobody else reads them before the next stage. */
-  private void store(long id, List<Part> parts, Summary sum, boolean published) {
-    byte[] row = StoredEntity.row(parts, sum, published, context.epoch());
+  private void store(long id, byte[] row) {
     if (shard.sharding().shardOf(id) == shard.index()) {
       shard.put(tables.entities(), id, row);
     } else {

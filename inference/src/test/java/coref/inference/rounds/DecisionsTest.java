@@ -115,6 +115,20 @@ final class DecisionsTest {
   }
 
   @Test
+  void anEntityThatIsMergedAwayAndPartsAgainInOneEpochKeepsItsId() {
+    add("a", 6, "Maria Okafor", MARIA);
+    add("s", 1, "Wei Dorsen", Map.of());
+    long alone = epoch(false).get("s0");
+
+    // The search merges it for its revision, and the decision then takes it out again.
+    mentions.add(
+        new Mention("s0", null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of()));
+    IntStream.range(0, 6).forEach(i -> make(DIFFERENT, "s0", "a" + i));
+    assertThat(epoch(false).get("s0")).isEqualTo(alone);
+    assertThat(resolver.at(alone).successor(alone)).isEqualTo(Ids.NONE);
+  }
+
+  @Test
   void aChainThatADifferentCutsIsReportedWholeUntilEitherIsRevoked() {
     add("m", 4, "Maria Okafor", MARIA);
     epoch(false);
