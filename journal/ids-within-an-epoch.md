@@ -1,0 +1,18 @@
+# An id that was lost within one epoch
+
+**The problem.** Ids were settled round by round: when two met, one was retired at once. The independent
+checker saw a lone mention change its id from one epoch to the next, once in about 15,000 decisions. Our
+reading is that it had joined an entity in one stage and left it in a later one; a test that forces this
+gave the same picture. Worse than the new id, the old one then led to an entity without that mention.
+
+**Options,** weighed on paper.
+
+- *Say so in the docs.* It is rare, but a link that leads to the wrong person is a wrong answer.
+- *Settle ids once, at the epoch's end.* That is exact. But an id is an entity's address, so renaming
+  takes two more exchanges in every epoch, and rewrites rows, postings and assignments.
+- **Let the retired id travel** (`Absorbed`). The row that took the entity in notes its id, its size and one of
+  its parts. Whoever later owns that part, and would mint an id for more than half as many mentions, uses
+  this one instead. A part has one owner, so an id cannot be handed out twice. It costs about 15 bytes a merge.
+
+We built the third. It does not cover a part that was sealed in between, nor one that goes on to a third
+entity, whose old id then leads to the second. Settling ids at the end would.
