@@ -52,8 +52,6 @@ final class Rig implements AutoCloseable {
     cluster.start(MAIN);
     cluster.await(node -> true, PATIENCE);
     awaitBookies(cluster.nodes());
-    // A voter that has not caught up yet would wait for ever for witnesses that a test kills.
-    awaitVoters(Math.min(nodes, Ensemble.VOTERS));
   }
 
   void awaitVoters(int serving) throws Exception {

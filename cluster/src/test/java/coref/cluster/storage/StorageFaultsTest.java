@@ -101,6 +101,7 @@ class StorageFaultsTest {
       IngestLog.Appender appender = client.log().appender();
       write(client, appender);
       rig.up(6);
+      rig.awaitVoters(5);
       ClusterStorage survivor = rig.storage(5);
 
       // All three first copies go, and with them every seed and founding voter.
@@ -133,6 +134,7 @@ class StorageFaultsTest {
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
       rig.up(4);
+      rig.awaitVoters(4);
 
       long bookie = rig.pid(1, "bookie");
       Rig.signal("STOP", bookie);
