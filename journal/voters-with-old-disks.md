@@ -67,3 +67,14 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
   streams back. The voter's own messages of the full disk were lost, so that first step is inferred. Now a failed write ends the process, and a
   log with a hole in its transaction numbers fails the start (`FailStopLog`). We did not act on the digests: ZooKeeper also reports mismatches
   while a follower is sent a snapshot, and a false alarm on most voters would keep a cluster from starting.
+- Two more runs stopped for good (seeds 325 and 327). Both had full disks, but it was another bug. A voter that catches
+  up by a snapshot keeps its old log, which now has a gap. When it later leads, ZooKeeper sends a follower that is far behind that log from disk, gap
+  and all. In both runs a follower logged `DIFF sync got new epoch proposal` for a transaction that was not its leader's first, and a digest mismatch
+  on that very one. Five local voters showed it with no full disk: kill voter 1; pause voter 5; create a znode and write 100 MB; resume 5; write
+  600 times; kill the leader, so that 5 leads; start 1. It served a tree without the znode. With `snapshotSizeFactor=-1` it has it: whoever is more
+  than 500 transactions behind is sent a snapshot, and the leader logs `Unhandled scenario`. Those 500 are kept in memory. A snapshot empties them, and
+  a start refills them only with what follows the newest snapshot. That run was made by hand, once each way, and is not in the test suite.
+  One case is left: if that snapshot is later corrupt, and the gap ends just where a leader's term begins, `FailStopLog` cannot see the gap.
+- A founding voter that has never caught up waits for all of its witnesses, so a kill in a cluster's first seconds could stall it. We first made the
+  test rig wait for every voter, which only hid that. Now `cluster up` waits when it founds a cluster, and the rig uses the same code. Tests that add nodes still
+  wait for the new voters themselves, as [an operator must](../docs/deploy.md#on-several-machines).
