@@ -19,7 +19,7 @@ We reproduced it at `3ee599f`, on a base of 2 million. An epoch that had taken 3
 [The new exchange](one-exchange.md) mends the first. For the second, silence no longer ends an executor: the driver passes over it after 3.5 s and
 uses it again when it is heard (`Heartbeats`). One that does start cold gets [few shards](slow-nodes.md).
 
-At `b3025bc`, on a base of 200,000, a voter's node cut off for 25 s made the epoch **12 s late**.
+At `b3025bc`, on a base of 200,000, a voter's node cut off for 25 s made the epoch **12 s late**. At `e03a142`, on 100,000, it was 13 s.
 
 ## The distributor
 
@@ -28,8 +28,9 @@ At `b3025bc`, on a base of 200,000, a voter's node cut off for 25 s made the epo
 | executors outlive their driver; the next in line has started Spark (`b3025bc`) | 200,000 | 93 s | 85 s | the executors took 10 s to join, and the epoch 71 s |
 | only threads that compute are niced; the standby opens the storage too (`47b98e3`) | 100,000 | 58 s | **52 s** | 5 s and 35 s |
 | the standby also rehearses (`afc346a`) | 100,000 | 54 s | 51 s | 2 s and 30 s, for a sixth more mentions |
+| no rehearsal; nice 5 in place of 10 (`e03a142`) | 100,000 | 70 s | **66 s: a miss** | 8 s and 50 s |
 
-In the last two the node also led ZooKeeper, and the election alone took 14 s. Their clusters were only four minutes old.
+In the second and third the node also led ZooKeeper, and the election alone took 14 s. The last three clusters were four to six minutes old.
 
 **We had blamed cold executors, and keeping them warm gained little.** It is worth having: Spark's executor can be stopped and another started in the
 same JVM, once no task of the old one is left. But the new one's threads inherited the old priority, and that was the larger cause.
@@ -49,11 +50,16 @@ We tried it by hand on the running cluster (`b3025bc`), with `renice` on every t
 The cluster was still warming up, which is why the first column is above the last. Since `3135b04` only tasks, the epoch's own thread, the optimizing
 compiler and the garbage collector give way. We did not measure what that does to the queries' p99.
 
+At nice 10 an overload of queries could also leave the tasks 2 to 3% of a core, and a day then made no progress. Since `e03a142` the levels are 5 for the executor and 3 for the distributor.
+
 ## The rehearsal, which lost
 
 A new driver takes a quarter of its core for over a minute, and its node's executor gets 5 to 15%. So we had the standby start an
 executor of its own and run 200 empty stages. It saved a few seconds, no more than two runs differ. It took 70 s on a busy core, and the next standby began
 it just as the cluster was catching up. It also needed one more port. Removed in `9e26a2e`.
 
-What is left is 10 to 14 s for the session, and an epoch that holds a minute's mentions and runs on seven nodes, one of them busy with a cold driver.
-The margin is thin, and a slower machine will miss the 60 s.
+That verdict rests on one run, and may have been hasty. In the next run without it, joining took 8 s and the first three stages 22 s.
+
+What is left is 10 to 14 s for the session, and an epoch that holds 40 s of mentions and runs on seven nodes, one of them busy with a cold driver.
+**The 60 s are not reliably met:** once 52, once 66. Next we would try the rehearsal again, at a low priority and only in a calm cluster, and
+give the distributor's node no shards in its first epoch.
