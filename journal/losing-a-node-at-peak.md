@@ -20,6 +20,8 @@ We reproduced it at `3ee599f`, on a base of 2 million. An epoch that had taken 3
 uses it again when it is heard (`Heartbeats`). One that does start cold gets [few shards](slow-nodes.md).
 
 At `b3025bc`, on a base of 200,000, a voter's node cut off for 25 s made the epoch **12 s late**. At `e03a142`, on 100,000, it was 13 s.
+In a large epoch, of 200,000 mentions under 300 queries a second (`4ac9eba`, the last day of [this run](slow-nodes.md#measured)), a node with seven shards was cut off 17 s into the
+day. The day took 39.1 s in place of 25.6.
 
 ## The distributor
 
