@@ -26,6 +26,7 @@ and some throwaway prototypes from before this repository.
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Refitting without stopping](refit-beside-the-epochs.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
+- [An id that was lost within one epoch](ids-within-an-epoch.md)
 
 **Analysts**
 
