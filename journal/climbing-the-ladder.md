@@ -1,0 +1,51 @@
+# Climbing the ladder
+
+**The question.** Does the design that works on eight nodes work on hundreds, at 3 million mentions each? We ran 8, 32 and 128 nodes in one
+afternoon, with [the ladder's scripts](../bench/ladder/README.md). [The figures](../bench/README.md#on-real-nodes) and
+[every run](../bench/results/scale.csv) are kept with the benchmarks; this is what we learned. We did not run 300.
+
+The machines were one-core AMD EPYC VMs. Their network is a mesh of tunnels that uses the same core, and with about 240 of them up,
+the work outside our processes took a fifth to a third of it. The hosts took up to another fifth, unevenly. All runs are single, and most ran
+side by side, so a difference of a third between two groups of nodes may be the machines'.
+
+## Checking without one large machine
+
+`verify` already worked in slices. Evaluating did not: it held 16 bytes a mention in one process. B-cubed precision is a sum over predicted
+entities, and recall one over true entities, so each machine now deals its lines twice, by either, and the sums are added
+(`SharedEvaluation`). We did not sample: the exact count is also the proof that no acknowledged mention is missing. The slice of
+mentions that a day *touched* would need a second exchange, and is left out.
+
+Several clients need a barrier between days. They have one already: no snapshot holds the day until all have sent their parts.
+
+## What we expected to break, and did not
+
+We spent the first hour [removing squares](squares-without-cells.md). After that, 128 nodes founded a cluster and ran epochs at the first try.
+Neither ZooKeeper's leader nor the distributor used half a core. So we cannot say which of those changes 128 nodes needed: we did not run without them.
+
+## What did
+
+1. **The log was cut too early.** At 128 nodes the clients needed longer than the 8 s that the distributor waits for a burst, and an epoch began with a
+   third of the backlog. It now waits longer while mentions come faster than epochs could resolve them (`Bursts`).
+2. **Two hops are wrong for large mail.** The stage after 17 GB of offers took 27 s on 128 nodes, and 9 s for as much on each of 8. A shard's mail now goes
+   [in one hop when it is large](one-exchange.md). That came after our runs began, and is not in their figures.
+3. **Loading costs more with every epoch.** An epoch takes at most 200,000 mentions a node, and rewrites rows all over the corpus: 0.6 KB for each
+   new mention in an early epoch, 2 KB in a late one. Writing is a third of the time. As the disks fill, epochs shrink, which makes that worse.
+   Then the corpus has outgrown its model, and is [refitted](refit-beside-the-epochs.md). No rung loaded in the 20 minutes that we allow. A first load would do better
+   with one model fitted on a sample beforehand, and few, large epochs.
+4. **On eight nodes, the analysts take the machine.** At 20 million mentions, 2,000 queries a second left the executors a tenth of each core or less. On 128
+   nodes the same queries are nothing. So the rate of a day at 128 nodes flatters the design when it is set against that at 8, unless those are asked less.
+5. **Queries could starve epochs.** With one name on a quarter of the corpus, the executors got 2 to 3% of their cores. Searches for that name narrowed by city are the
+   dearest query that we have seen. The executors' niceness went from 10 to 5, and their share to 5 to 10%.
+6. **Recall falls with size; precision does not.** We had watched for false merges. [The model's entry](recall-in-a-vast-corpus.md) has the cause, and a later gain that these runs lack.
+
+## A wrong guess
+
+When queries first collapsed at 20 million, each node was reading tens of megabytes a second. We had [seen that before](memory-for-the-shards.md), and blamed read-ahead
+again. But 1,000 random reads of a node's own segments took 4.7 KB each from the disk, and 4.5 KB with read-ahead turned off. The server's counters told the rest
+(`/proc/PID/io`, `b3025bc`): a search for a name not asked before makes about 75 reads, and fetches 100 KB. By the code, some 30 are short scans of
+the lexicon, one for each range and layer, which no filter can spare. A filter on their prefixes is the next thing to try.
+
+## And a mistake in planning
+
+We timed the rungs by the first epochs of a load, and forgot the refit. The two large ones had time for one or two days in place of three, and no node was
+killed in them; that was tried on 128 nodes only at a sixth of the size.
