@@ -64,6 +64,7 @@ and some throwaway prototypes from before this repository.
 - [Slow nodes get fewer shards](slow-nodes.md)
 - [Losing a node at peak load](losing-a-node-at-peak.md)
 - [Removing the squares, without cells](squares-without-cells.md)
+- [Climbing the ladder](climbing-the-ladder.md)
 
 **Speed**
 

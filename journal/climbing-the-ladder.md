@@ -29,7 +29,7 @@ Neither ZooKeeper's leader nor the distributor used half a core. So we cannot sa
 2. **Two hops are wrong for large mail.** The stage after 17 GB of offers took 27 s on 128 nodes, and 9 s for as much on each of 8. A shard's mail now goes
    [in one hop when it is large](one-exchange.md). That came after our runs began, and is not in their figures.
 3. **Loading costs more with every epoch.** An epoch takes at most 200,000 mentions a node, and rewrites rows all over the corpus: 0.6 KB for each
-   new mention in an early epoch, 2 KB in a late one. Writing is a third of the time. As the disks fill, epochs shrink, which makes that worse.
+   new mention in an early epoch, 2 to 3 KB in a late one. Writing is a third of the time. As the disks fill, epochs shrink, which makes that worse.
    Then the corpus has outgrown its model, and is [refitted](refit-beside-the-epochs.md). No rung loaded in the 20 minutes that we allow. A first load would do better
    with one model fitted on a sample beforehand, and few, large epochs.
 4. **On eight nodes, the analysts take the machine.** At 20 million mentions, 2,000 queries a second left the executors a tenth of each core or less. On 128
@@ -37,6 +37,15 @@ Neither ZooKeeper's leader nor the distributor used half a core. So we cannot sa
 5. **Queries could starve epochs.** With one name on a quarter of the corpus, the executors got 2 to 3% of their cores. Searches for that name narrowed by city are the
    dearest query that we have seen. The executors' niceness went from 10 to 5, and their share to 5 to 10%.
 6. **Recall falls with size; precision does not.** We had watched for false merges. [The model's entry](recall-in-a-vast-corpus.md) has the cause, and a later gain that these runs lack.
+
+## A refit that stopped the epochs
+
+On 32 nodes, the first epoch that reviewed entities under the new model killed nine executors in five minutes, the one whose log we read with `OutOfMemoryError`, and
+never ended. A slice was 187,000 mentions a shard, and a task has four to six shards. Their offers come to about 600 MB a node (extrapolated), for a heap of 1.4 GB.
+Eight nodes had got through that every time; a larger corpus has more candidates for each entity.
+
+We gave the stuck cluster a distributor that reviews a quarter of each slice. The epoch then took 89 s, sent 150 MB of offers a node, and no executor died. So a slice is
+now 50,000 mentions a shard, the size of an epoch of a load. A whole refit with that setting has not been run at this size.
 
 ## A wrong guess
 
@@ -47,5 +56,5 @@ the lexicon, one for each range and layer, which no filter can spare. A filter o
 
 ## And a mistake in planning
 
-We timed the rungs by the first epochs of a load, and forgot the refit. The two large ones had time for one or two days in place of three, and no node was
-killed in them; that was tried on 128 nodes only at a sixth of the size.
+We timed the rungs by the first epochs of a load, and forgot the refit. The two large ones had no time for their three days, and no node was
+killed in them; that was tried on 128 nodes only at a sixth of the size. We then checked the 384 million beside their refit, and that made its first epoch take three times as long as a later one.
