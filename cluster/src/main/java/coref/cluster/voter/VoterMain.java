@@ -47,9 +47,8 @@ public final class VoterMain {
           Map.entry("snapCount", "50000"),
           Map.entry("snapSizeLimitInKb", "65536"),
           Map.entry("commitLogCount", "500"),
-          // A leader's log on disk has a gap wherever it once caught up by a snapshot, and
-          // ZooKeeper
-          // would send it to a follower as it is. So one that is further behind gets a snapshot.
+          // A leader's log on disk has a gap wherever it once caught up by a snapshot, and would
+          // be sent to a follower as it is. So one that is further behind gets a snapshot.
           Map.entry("snapshotSizeFactor", "-1"),
           Map.entry("maxResponseCacheSize", "16"),
           Map.entry("maxGetChildrenResponseCacheSize", "16"),

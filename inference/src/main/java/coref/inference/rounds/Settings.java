@@ -16,7 +16,7 @@ public record Settings(
     implements Serializable {
 
   public static final Settings STANDARD =
-      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 200_000, 64 << 20);
+      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 50_000, 64 << 20);
 
   /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
   public enum Placement {
