@@ -126,6 +126,14 @@ final class SparkRig implements AutoCloseable {
     return Map.copyOf(executors);
   }
 
+  /** Waits until the driver has noticed that the node's executor died, so that it starts anew. */
+  void forget(String node) throws InterruptedException {
+    executors.remove(node).waitFor();
+    while (driver.executors().contains(node)) {
+      Thread.sleep(50);
+    }
+  }
+
   void signal(String node, String signal) throws IOException, InterruptedException {
     String command = "kill -%s %d".formatted(signal, executors.get(node).pid());
     new ProcessBuilder("sh", "-c", command).start().waitFor();

@@ -127,6 +127,9 @@ class SparkWorkersTest {
       assertThat(workers.reports())
           .singleElement()
           .satisfies(report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * Long.BYTES));
+      for (int stage = 1; stage < STAGES; stage++) {
+        workers.run(GOSSIP);
+      }
       // One that is silent at the end of an epoch keeps its files until its next task.
       awaitExecutors();
     }
@@ -142,9 +145,25 @@ class SparkWorkersTest {
     assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
   }
 
-  /** The tests after this one have mail go in two hops. */
   @Test
   @Order(3)
+  void withOneHopAPausedExecutorChangesNothingAndComesBack() throws Exception {
+    pauseInATask(dir.resolve("in-one-hop"));
+  }
+
+  @Test
+  @Order(4)
+  void withOneHopAKilledExecutorChangesNothing() throws Exception {
+    Process victim = rig.executors().get("node_2");
+    while (victim.isAlive()) {
+      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_2")))).isEqualTo(expected);
+    }
+    rig.forget("node_2");
+  }
+
+  /** The tests after this one have mail go in two hops. */
+  @Test
+  @Order(5)
   void theSameProcessesServeTheNextDriver() throws Exception {
     rig.driver.begin(BASE, 0).run(new Gossip(7));
     Map<String, Process> before = rig.executors();
@@ -158,12 +177,37 @@ class SparkWorkersTest {
   }
 
   @Test
-  @Order(4)
+  @Order(6)
   void anExecutorThatIsPausedInATaskChangesNothingAndComesBack() throws Exception {
-    Path inTask = dir.resolve("in-task");
-    var epoch = new FutureTask<>(() -> epoch(rig.driver, new Announced(inTask.toString())));
-    new Thread(epoch).start();
-    while (!Files.exists(inTask) && !epoch.isDone()) {
+    pauseInATask(dir.resolve("in-two-hops"));
+  }
+
+  @Test
+  @Order(7)
+  void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
+    Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
+    assertThatThrownBy(() -> epoch(rig.driver, broken))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("No space left");
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(8)
+  void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
+        .isEqualTo(expected);
+  }
+
+  private void pauseInATask(Path inTask) throws Exception {
+    FutureTask<List<Map<String, Long>>> epoch = null;
+    while (!Files.exists(inTask)) {
+      // An epoch passes over an executor that happens to be silent.
+      if (epoch == null || epoch.isDone()) {
+        assertThat(epoch == null ? expected : epoch.get()).isEqualTo(expected);
+        epoch = new FutureTask<>(() -> epoch(rig.driver, new Announced(inTask.toString())));
+        new Thread(epoch).start();
+      }
       Thread.sleep(5);
     }
     rig.signal("node_1", "STOP");
@@ -175,23 +219,6 @@ class SparkWorkersTest {
 
     awaitExecutors();
     assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
-  }
-
-  @Test
-  @Order(5)
-  void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
-    Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
-    assertThatThrownBy(() -> epoch(rig.driver, broken))
-        .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("No space left");
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
-  }
-
-  @Test
-  @Order(6)
-  void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
-        .isEqualTo(expected);
   }
 
   private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)
