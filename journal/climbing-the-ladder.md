@@ -44,8 +44,17 @@ On 32 nodes, the first epoch that reviewed entities under the new model killed n
 never ended. A slice was 187,000 mentions a shard, and a task has four to six shards. Their offers come to about 600 MB a node (extrapolated), for a heap of 1.4 GB.
 Eight nodes had got through that every time; a larger corpus has more candidates for each entity.
 
-We gave the stuck cluster a distributor that reviews a quarter of each slice. The epoch then took 89 s, sent 150 MB of offers a node, and no executor died. So a slice is
+We gave the stuck cluster a distributor that reviews a quarter of each slice. The four epochs then took 37 to 89 s, the first sent 150 MB of offers a node, and no executor died. So a slice is
 now 50,000 mentions a shard, the size of an epoch of a load. A whole refit with that setting has not been run at this size.
+
+## What is not mended
+
+- **A day during a refit can fill the disks.** On 128 nodes a day of 11.5 million joined the last epoch of the rescoring, when two generations of tables were on disk. Writing failed for lack of
+  room, and the epoch began again with the same cut. We stopped before that attempt ended, so it may be that no epoch comes until disk is added. Nothing acknowledged is lost. The check for room
+  before a refit leaves none for a day; an epoch that fails for room should leave its slice of the refit out, or give the refit up.
+- **Busy nodes are taken for silent.** With no fault, the 128 nodes ran some shards' stages again eight times in 80 minutes.
+- **A distributor on one core is too little for 32 nodes under queries.** There its node was saturated, ZooKeeper sessions expired, stages were run again, and the day had not ended after six minutes.
+  Give the seeds two cores from that size on.
 
 ## A wrong guess
 
