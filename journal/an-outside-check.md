@@ -53,6 +53,35 @@ then surely deposed when it wakes, on a fast machine and a slow one, and healing
 - **It asked the dead.** After three machines were destroyed, reading the last snapshot timed out on them in turn,
   and `progress` failed. The last reading now uses the nodes that are left.
 
+## A second reader
+
+The checker then passed to a second person, who has not read the source either, and who listed the promises afresh.
+
+- **A change that excused too much.** `e79fa40` let the last reading pass over nodes that were silent. `b2fb73f` made local runs
+  as strict as before again, but a remote run still excused any number, so a node that had crashed by itself went unseen. Now a run
+  says how many it will destroy (`--gone`), and every other node has to answer.
+- **Promises without a check.** A search index that lost entries would have passed, as would ids that changed with every epoch, a refit
+  that never ended, and all of `coref serve` and `coref ingest --wait`. The check of refits failed on its second run (bug 12).
+- **Faults that were all alike.** Each was clean, single and final, and struck a tiny epoch. The new kinds are dirty (lost packets, a node
+  that runs a tenth of the time), repeated (during a start, a refill, a drain, a recovery), or strike an epoch of tens of thousands of mentions.
+- **Decisions** are judged like mentions, with one addition: the last *ruling* wins, and rulings may overlap or be in doubt. A state is allowed
+  if some request for it was not surely overtaken by one that is due. Analysts keep to circles of six mentions, or no chain or contradiction would
+  ever form. The feed of changes is compared with one that the checker computes from two epochs' assignments.
+
+Where it was wrong this time:
+
+- **A faster system made the check weaker.** A fault lasted until two more epochs had come. Once recovery took 4 s, a cut ended before the
+  node's ZooKeeper session did, and the planted bug in *forward only* was **missed** (`e3f2c6f`). A usual outage now lasts 10 s at least, and the bug is
+  caught again. Without planted bugs nobody would have noticed: every run was green.
+- **Faults raised their own bar.** "Late" was measured against the run's median epoch, which faults lengthen. It is now the lesser of that and the
+  median before the first fault. And the first sight of an *old* epoch counted as progress.
+- **It sent half of the load.** On a busy machine each client woke late and never made up for it: one run at "2,000 queries a second" had about 1,100.
+  Clients now keep to a timetable.
+- **Latent damage needs a sequence.** Bug 13 took a full disk, then a loss of power four minutes later, then that voter's election. A random order
+  found it, once in about 200 faults. Two attempts to script the sequence (fill a voter's disk, force an election, restart it, force more until it leads;
+  seeds 315 and 316, on the broken commit) got the torn write but not the hole, and were thrown away. So the checker has no fault that surely brings that bug back;
+  the test that came with its fix does.
+
 ## Cost
 
 A fault takes about 25 s, most of it the wait for new epochs, and a cluster of five nodes keeps about six cores
