@@ -72,7 +72,7 @@ Where it was wrong this time:
 
 - **A faster system made the check weaker.** A fault lasted until two more epochs had come. Once recovery took 4 s, a cut ended before the
   node's ZooKeeper session did, and the planted bug in *forward only* was **missed** (`e3f2c6f`). A usual outage now lasts 10 s at least, and the bug is
-  caught again. Without planted bugs nobody would have noticed: every run was green.
+  caught again. It showed in only one of two such cuts, so its run has three. Without planted bugs nobody would have noticed: every run was green.
 - **Faults raised their own bar.** "Late" was measured against the run's median epoch, which faults lengthen. It is now the lesser of that and the
   median before the first fault. And the first sight of an *old* epoch counted as progress.
 - **It sent half of the load.** On a busy machine each client woke late and never made up for it: one run at "2,000 queries a second" had about 1,100.
@@ -81,6 +81,9 @@ Where it was wrong this time:
   found it, once in about 200 faults. Two attempts to script the sequence (fill a voter's disk, force an election, restart it, force more until it leads;
   seeds 315 and 316, on the broken commit) got the torn write but not the hole, and were thrown away. So the checker has no fault that surely brings that bug back;
   the test that came with its fix does.
+- **The same symptom was not the same bug.** Two more runs stopped for good with voters that differed, both after full disks, and we reported them as
+  bug 13. The voters' logs showed another cause (bug 14), which its fix did not cover. Both were seen only because epochs stopped: the checker does not
+  compare the voters' trees, so a difference that harms nothing yet goes unseen.
 
 ## Cost
 
