@@ -3,7 +3,8 @@
 Hardware: a 32-core Xeon VM at 2.3 GHz, shared with other work. Times are the stages' own CPU with
 rows in memory, good to about a fifth; counts are exact. The corpora are `coref generate` with
 `--mentions 2000000 --seed 501`, `--mentions 500000 --seed 502`, and `--mentions 600000 --seed 503
---profile text`, each resolved and then given ten days. `bench/search/run CORPUS` prints these tables.
+--profile text`, each resolved and then given ten days. The figures are from an uncommitted draft of
+`bench/search/run CORPUS`, which prints the same but for the bytes and the counts by round.
 
 ## The problem
 
@@ -18,6 +19,7 @@ one round later, and its host was unpacked and indexed for a sampler that then m
 - **Join without unpacking** (`Joining`). If the newcomers raise the host's score, contradict nothing, and
   do not take its size past a power of two, only its sum is read. The index is told "holds this key",
   which is true whether or not it was before. The price: a full block's count of holders is now a little low.
+  Parts have since come to be written against their entity's sum, so storing the row unpacks them after all; that is not measured apart.
 - **Ask once.** A mention was scored against a neighbour in one round, and its host against the same
   neighbour in the next, for the key that the mention had brought. Now the first round reports near misses,
   and only those are looked at again.
