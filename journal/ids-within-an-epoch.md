@@ -14,5 +14,10 @@ gave the same picture. Worse than the new id, the old one then led to an entity 
   its parts. Whoever later owns that part, and would mint an id for more than half as many mentions, uses
   this one instead. A part has one owner, so an id cannot be handed out twice. It costs about 15 bytes a merge.
 
-We built the third. It does not cover a part that was sealed in between, nor one that goes on to a third
-entity, whose old id then leads to the second. Settling ids at the end would.
+We built the third. It did not cover a part that was sealed in between, nor one that went on to a third
+entity, whose old id then led to the second.
+
+**Settling the links at the end, and not the ids.** We had taken those for one problem. The wrong answer is the link, and a link
+needs no renaming. For the feed of changes, an entity's home already learns at the end of each epoch where its mentions went. So
+`History` now points each retired id at the entity that holds most of them, with no further exchange. What remains is harmless:
+an entity that is sealed into another and parts again within one epoch has a new id, to which the old one leads.

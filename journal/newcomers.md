@@ -19,7 +19,7 @@ one round later, and its host was unpacked and indexed for a sampler that then m
 - **Join without unpacking** (`Joining`). If the newcomers raise the host's score, contradict nothing, and
   do not take its size past a power of two, only its sum is read. The index is told "holds this key",
   which is true whether or not it was before. The price: a full block's count of holders is now a little low.
-  Parts have since come to be written against their entity's sum, so storing the row unpacks them after all; that is not measured apart.
+  Parts have since come to be written against their entity's sum, so storing the row unpacks them after all; that is 3% of a day's search, so we left it.
 - **Ask once.** A mention was scored against a neighbour in one round, and its host against the same
   neighbour in the next, for the key that the mention had brought. Now the first round reports near misses,
   and only those are looked at again.

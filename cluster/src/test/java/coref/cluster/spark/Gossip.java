@@ -20,11 +20,10 @@ record Gossip(int messages) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     long[] digest = {shard.index()};
-    mail.receive(
+    mail.each(
         0,
-        in -> {
-          long key = in.fixed64();
-          digest[0] = 31 * digest[0] + key;
+        (key, in) -> {
+          digest[0] = 31 * digest[0] + in.fixed64();
           shard.put(HEARD, key, ByteBuffer.allocate(Long.BYTES).putLong(digest[0]).array());
         });
     shard.scan(
@@ -36,7 +35,7 @@ record Gossip(int messages) implements Stage {
     SplittableRandom random = new SplittableRandom(digest[0]);
     for (int i = 0; i < messages; i++) {
       long key = Sharding.key(random.nextLong());
-      mail.send(0, key).fixed64(key);
+      mail.post(0, key).fixed64(key);
     }
     tally.add("digest", digest[0]);
     tally.add("shards", 1);

@@ -24,15 +24,15 @@ record Hear() implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Clerk clerk = new Clerk(shard, tally);
     Circles circles = new Circles(clerk.docket());
-    mail.receive(Decisions.TO_REHEAR, in -> addIfRoom(in.string(), circles));
+    mail.each(Decisions.TO_REHEAR, (docket, in) -> addIfRoom(in.string(), circles));
     List<Ruling> rulings = new ArrayList<>();
-    mail.receive(Decisions.TO_HEAR, in -> rulings.add(Ruling.readFrom(in)));
+    mail.each(Decisions.TO_HEAR, (docket, in) -> rulings.add(Ruling.readFrom(in)));
     rulings.sort(Comparator.comparingLong(ruling -> ruling.signature().ticket()));
     for (int i = 0; i < rulings.size() && !isFull(circles); i++) {
       hear(rulings.get(i), clerk, circles);
     }
     clerk.finish();
-    circles.mentions().forEach(id -> mail.send(Decisions.TO_LOCATE, Lookup.keyOf(id)).string(id));
+    circles.mentions().forEach(id -> mail.post(Decisions.TO_LOCATE, Lookup.keyOf(id)).string(id));
     tally.add(Decisions.SUMMONED, circles.mentions().size());
   }
 

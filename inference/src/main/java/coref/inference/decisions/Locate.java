@@ -16,9 +16,10 @@ record Locate(int generation) implements Stage {
   record Located(String id, long handle, boolean person, long entity) {
     static List<Located> receive(Mail mail) {
       List<Located> all = new ArrayList<>();
-      mail.receive(
+      mail.each(
           Decisions.LOCATED,
-          in -> all.add(new Located(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
+          (docket, in) ->
+              all.add(new Located(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
       return all;
     }
   }
@@ -26,7 +27,7 @@ record Locate(int generation) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Lookup lookup = new Lookup(shard, Tables.of(generation));
-    mail.receive(Decisions.TO_LOCATE, in -> locate(in.string(), lookup, mail));
+    mail.each(Decisions.TO_LOCATE, (key, in) -> locate(in.string(), lookup, mail));
   }
 
   private static void locate(String id, Lookup lookup, Mail mail) {
@@ -35,7 +36,7 @@ record Locate(int generation) implements Stage {
     // A gateway lets no unknown mention through. Even so, one must not stop the epochs.
     if (assignment != null) {
       boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
-      mail.send(Decisions.LOCATED, Docket.HOME)
+      mail.post(Decisions.LOCATED, Docket.HOME)
           .string(id)
           .fixed64(handle)
           .varint(person ? 1 : 0)

@@ -12,26 +12,22 @@ public record Order(long handle, long[] ties, int group, long host) {
   /** Tells an entity that some of its mentions have an order, and that it goes with them. */
   public record Escort(long entity, long host) {
     void send(Mail mail) {
-      mail.send(Decisions.ENTITY_ORDERS, entity).fixed64(entity).fixed64(host);
+      mail.post(Decisions.ENTITY_ORDERS, entity).fixed64(host);
     }
 
     public static void receive(Mail mail, Consumer<Escort> reader) {
-      mail.receive(
-          Decisions.ENTITY_ORDERS, in -> reader.accept(new Escort(in.fixed64(), in.fixed64())));
+      mail.each(
+          Decisions.ENTITY_ORDERS, (entity, in) -> reader.accept(new Escort(entity, in.fixed64())));
     }
   }
 
   void send(Mail mail) {
-    mail.send(Decisions.MENTION_ORDERS, handle)
-        .fixed64(handle)
-        .longs(ties)
-        .varint(group)
-        .fixed64(host);
+    mail.post(Decisions.MENTION_ORDERS, handle).longs(ties).varint(group).fixed64(host);
   }
 
   public static void receive(Mail mail, Consumer<Order> reader) {
-    mail.receive(
+    mail.each(
         Decisions.MENTION_ORDERS,
-        in -> reader.accept(new Order(in.fixed64(), in.longs(), in.count(), in.fixed64())));
+        (handle, in) -> reader.accept(new Order(handle, in.longs(), in.count(), in.fixed64())));
   }
 }

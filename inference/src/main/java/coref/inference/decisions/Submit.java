@@ -27,14 +27,14 @@ public record Submit() implements Stage {
     shard.scan(
         WAITING,
         (key, row) -> {
-          mail.send(Decisions.TO_HEAR, Docket.HOME).raw(row, 0, row.length);
+          mail.post(Decisions.TO_HEAR, Docket.HOME).raw(row, 0, row.length);
           return true;
         });
     shard.scan(
         Tied.RETIED,
         (handle, row) -> {
           String id = Lookup.idOf(shard.get(Tables.MENTIONS, handle));
-          mail.send(Decisions.TO_REHEAR, Docket.HOME).string(id);
+          mail.post(Decisions.TO_REHEAR, Docket.HOME).string(id);
           return true;
         });
   }

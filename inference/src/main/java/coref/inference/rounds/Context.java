@@ -7,13 +7,7 @@ import coref.model.Hashes;
 import coref.model.Model;
 import java.io.Serializable;
 
-/**
- * What every stage of a round is told.
- *
- * @param rescoring whether these are the tables that a refit is filling, which nobody reads yet
- * @param looking whether the epoch's new entities look for candidates before the key index lists
- *     them. Most are gone after the first round, and so never have to be listed
- */
+/** What every stage of a round is told. */
 record Context(
     long epoch,
     int round,
@@ -21,34 +15,41 @@ record Context(
     Models models,
     String modelAddress,
     int generation,
-    boolean rescoring,
-    boolean looking)
+    Mode mode)
     implements Serializable {
 
-  Context(
-      long epoch,
-      int round,
-      Settings settings,
-      Models models,
-      String modelAddress,
-      int generation,
-      boolean rescoring) {
-    this(epoch, round, settings, models, modelAddress, generation, rescoring, false);
+  /** How entities use the key index. */
+  enum Mode {
+    /** It lists every entity, and those that change look for candidates. */
+    LISTING,
+    /**
+     * The epoch's new entities look for candidates before it lists them. Most are gone after the
+     * first round, and so never have to be listed.
+     */
+    LOOKING,
+    /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
+    RESCORING
   }
 
-  Context withLooking(boolean looking) {
-    return new Context(
-        epoch, round, settings, models, modelAddress, generation, rescoring, looking);
+  Context with(Mode mode) {
+    return new Context(epoch, round, settings, models, modelAddress, generation, mode);
+  }
+
+  Context nextRound() {
+    return new Context(epoch, round + 1, settings, models, modelAddress, generation, mode);
+  }
+
+  boolean looking() {
+    return mode == Mode.LOOKING;
+  }
+
+  boolean rescoring() {
+    return mode == Mode.RESCORING;
   }
 
   /** Whether the key index lists the entity. */
   boolean lists(StoredEntity entity) {
-    return !looking || entity.published();
-  }
-
-  Context nextRound() {
-    return new Context(
-        epoch, round + 1, settings, models, modelAddress, generation, rescoring, looking);
+    return !looking() || entity.published();
   }
 
   Model model() {

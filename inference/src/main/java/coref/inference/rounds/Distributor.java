@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.decisions.Decisions;
+import coref.inference.rounds.Context.Mode;
 import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
@@ -62,7 +63,10 @@ public final class Distributor {
     }
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
     List<Tally> rounds =
-        Rounds.search(workers, context(epoch, state).withLooking(looking), state.review());
+        Rounds.search(
+            workers,
+            context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING),
+            state.review());
     rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
@@ -92,6 +96,6 @@ public final class Distributor {
 
   private Context context(long epoch, State state) {
     return new Context(
-        epoch, 0, settings, models, state.model().address(), state.generation(), false);
+        epoch, 0, settings, models, state.model().address(), state.generation(), Mode.LISTING);
   }
 }

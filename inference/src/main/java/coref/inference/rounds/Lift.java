@@ -51,7 +51,7 @@ record Lift(Context context) implements Stage {
         mail,
         escort -> {
           byte[] row = shard.get(context.tables().entities(), escort.entity());
-          mail.send(Channels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
+          mail.post(Channels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
           tally.add("bytes for shard " + shard.sharding().shardOf(escort.host()), row.length);
         });
   }

@@ -21,17 +21,17 @@ final class Outcomes {
   private Outcomes() {}
 
   static void store(long entity, byte[] row, Mail mail) {
-    mail.send(Channels.ENTITIES, entity).key(entity).bytes(row);
+    mail.post(Channels.ENTITIES, entity).bytes(row);
   }
 
   /** With {@link Ids#NONE} for a successor, no redirect is left. */
   static void retire(long entity, long successor, Mail mail) {
-    mail.send(Channels.ENTITIES, entity).key(entity).bytes(new byte[0]).signed(successor);
+    mail.post(Channels.ENTITIES, entity).bytes(new byte[0]).signed(successor);
   }
 
   /** Takes back the redirect of an id that was retired in an earlier stage of this epoch. */
   static void revive(long entity, Mail mail) {
-    mail.send(Channels.REVIVALS, entity).key(entity);
+    mail.post(Channels.REVIVALS, entity);
   }
 
   static void assign(long handle, Assignment assignment, Mail mail) {
@@ -43,13 +43,13 @@ final class Outcomes {
   }
 
   static void movePage(long page, long entity, Mail mail) {
-    mail.send(Channels.PAGE_MOVES, page).fixed64(page).fixed64(entity);
+    mail.post(Channels.PAGE_MOVES, page).fixed64(entity);
   }
 
   static void apply(Context context, Shard shard, Mail mail) {
     Lookup lookup = new Lookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, mail);
-    mail.receive(Channels.REVIVALS, in -> shard.delete(Tables.REDIRECTS, in.key()));
+    mail.each(Channels.REVIVALS, (entity, in) -> shard.delete(Tables.REDIRECTS, entity));
     applyPages(lookup, shard, mail);
     mail.byKey(
         Channels.ASSIGNMENTS,
@@ -64,10 +64,9 @@ final class Outcomes {
   }
 
   private static void applyEntities(Tables tables, Shard shard, Mail mail) {
-    mail.receive(
+    mail.each(
         Channels.ENTITIES,
-        in -> {
-          long entity = in.key();
+        (entity, in) -> {
           byte[] row = in.bytes();
           if (row.length > 0) {
             shard.put(tables.entities(), entity, row);
@@ -76,7 +75,7 @@ final class Outcomes {
           shard.delete(tables.entities(), entity);
           long successor = in.signed();
           if (successor != Ids.NONE) {
-            shard.put(Tables.REDIRECTS, entity, new ByteWriter().fixed64(successor).toBytes());
+            Lookup.redirect(entity, successor, shard);
           }
         });
   }
@@ -94,10 +93,9 @@ final class Outcomes {
             shard.put(lookup.tables().pages(), page, new ByteWriter().longs(left).toBytes());
           }
         });
-    mail.receive(
+    mail.each(
         Channels.PAGE_MOVES,
-        in -> {
-          long page = in.fixed64();
+        (page, in) -> {
           Assignment assignment = new Assignment(in.fixed64(), page);
           for (long handle : lookup.page(page)) {
             assign(handle, assignment, mail);

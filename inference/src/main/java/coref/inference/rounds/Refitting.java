@@ -177,7 +177,9 @@ final class Refitting {
   private State rescore(Workers workers, State state, long epoch, boolean dispatched) {
     Refit refit = state.refit;
     int other = 1 - state.generation;
-    Context context = new Context(epoch, 0, settings, models, refit.model().address(), other, true);
+    Context context =
+        new Context(
+            epoch, 0, settings, models, refit.model().address(), other, Context.Mode.RESCORING);
     workers.run(new Mirror(context, refit.slice(), dispatched));
     long score = refit.score() + workers.run(new Rebuild(context)).get(Counts.GAIN);
     workers.run(new Probe(context, false));

@@ -38,7 +38,7 @@ record Regroup(Context context) implements Stage {
     Owner owner = new Owner(context, shard, mail);
     Effort effort = new Effort();
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
-    mail.receive(Channels.ESCORTS, in -> rows.put(in.fixed64(), in.bytes()));
+    mail.each(Channels.ESCORTS, (host, in) -> rows.put(in.fixed64(), in.bytes()));
     mail.byKey(
         Channels.LIFTED,
         Lifted::read,

@@ -69,7 +69,7 @@ final class Rounds {
       }
       run(new Place(context));
       run(new Own(context));
-      context = context.withLooking(false);
+      context = context.with(Context.Mode.LISTING);
     }
   }
 

@@ -1,8 +1,10 @@
 package coref.inference.rows;
 
 import coref.inference.stage.Rows;
+import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.model.ByteReader;
+import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Mention;
 
@@ -68,5 +70,10 @@ public record Lookup(Rows rows, Tables tables) {
   /** The handles on a page. */
   public long[] page(long page) {
     return new ByteReader(rows.get(tables.pages(), page)).longs();
+  }
+
+  /** Makes a retired id, at its home, lead to its successor. */
+  public static void redirect(long retired, long successor, Shard home) {
+    home.put(Tables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes());
   }
 }

@@ -4,11 +4,8 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -35,31 +32,9 @@ public final class Mail {
     this.received.sort(Packet.ORDER);
   }
 
-  /** Calls {@code reader} once for each message on the channel. It has to read all of it. */
-  public void receive(int channel, Consumer<ByteReader> reader) {
-    for (Packet packet : received) {
-      if (packet.channel() == channel) {
-        for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
-          reader.accept(in);
-        }
-      }
-    }
-  }
-
-  /** Begins a message to the shard that holds {@code key}. Finish it before beginning another. */
-  public ByteWriter send(int channel, long key) {
-    int address = sharding.shardOf(key) * CHANNELS + channel;
-    ByteWriter out = open.get(address);
-    if (out == null) {
-      out = new ByteWriter();
-      open.put(address, out);
-    } else if (out.size() >= PACKET_BYTES) {
-      seal(address, out);
-    }
-    return out;
-  }
-
-  /** Begins a message about a key, for {@link #byKey}. Finish it before beginning another. */
+  /**
+   * Begins a message about a key, to the shard that holds it. Finish it before beginning another.
+   */
   public ByteWriter post(int channel, long key) {
     dispatch();
     draftChannel = channel;
@@ -67,40 +42,49 @@ public final class Mail {
     return draft.clear();
   }
 
+  /** Reads the messages on the channel one by one, in the order of their senders. */
+  public void each(int channel, Reader reader) {
+    for (Packet packet : received) {
+      if (packet.channel() == channel) {
+        for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
+          long key = in.key();
+          int end = in.count() + in.position();
+          reader.read(key, in);
+          in.seek(end);
+        }
+      }
+    }
+  }
+
+  /** Takes one message, and the key that it is about. */
+  public interface Reader {
+    void read(long key, ByteReader message);
+  }
+
   /**
-   * Visits what was {@linkplain #post posted} on the channel by ascending key, which is the order
-   * in which rows are cheapest to read. A message is decoded only when its turn comes.
+   * Visits the messages on the channel by ascending key, which is the order in which rows are
+   * cheapest to read. A message is decoded only when its turn comes.
    */
   public <T> void byKey(int channel, Function<ByteReader, T> decoder, Visitor<T> visitor) {
     List<ByteReader> readers = new ArrayList<>();
-    LongArrayList keyList = new LongArrayList();
-    LongArrayList placeList = new LongArrayList();
-    for (Packet packet : received) {
-      if (packet.channel() == channel) {
-        ByteReader in = new ByteReader(packet.bytes());
-        while (in.hasMore()) {
-          keyList.add(in.key());
-          int length = in.count();
-          placeList.add((long) readers.size() << Integer.SIZE | in.position());
-          in.seek(in.position() + length);
-        }
-        readers.add(in);
+    KeyedPlaces places = new KeyedPlaces();
+    each(
+        channel,
+        (key, in) -> {
+          if (readers.isEmpty() || readers.get(readers.size() - 1) != in) {
+            readers.add(in);
+          }
+          places.add(key, (long) (readers.size() - 1) << Integer.SIZE | in.position());
+        });
+    places.sort();
+    for (int next = 0; next < places.size(); ) {
+      long key = places.key(next);
+      List<T> group = new ArrayList<>(2);
+      for (; next < places.size() && places.key(next) == key; next++) {
+        long place = places.place(next);
+        group.add(decoder.apply(readers.get((int) (place >>> Integer.SIZE)).seek((int) place)));
       }
-    }
-    long[] keys = keyList.elements();
-    long[] places = placeList.elements();
-    int count = keyList.size();
-    LongArrays.radixSort(keys, places, 0, count);
-    for (int from = 0, to = 0; from < count; from = to) {
-      while (to < count && keys[to] == keys[from]) {
-        to++;
-      }
-      List<T> group = new ArrayList<>(to - from);
-      for (int i = from; i < to; i++) {
-        ByteReader in = readers.get((int) (places[i] >>> Integer.SIZE));
-        group.add(decoder.apply(in.seek((int) places[i])));
-      }
-      visitor.visit(keys[from], group);
+      visitor.visit(key, group);
     }
   }
 
@@ -110,10 +94,19 @@ public final class Mail {
   }
 
   private void dispatch() {
-    if (draftChannel >= 0) {
-      send(draftChannel, draftKey).key(draftKey).bytes(draft);
-      draftChannel = -1;
+    if (draftChannel < 0) {
+      return;
     }
+    int address = sharding.shardOf(draftKey) * CHANNELS + draftChannel;
+    ByteWriter out = open.get(address);
+    if (out == null) {
+      out = new ByteWriter();
+      open.put(address, out);
+    } else if (out.size() >= PACKET_BYTES) {
+      seal(address, out);
+    }
+    out.key(draftKey).bytes(draft);
+    draftChannel = -1;
   }
 
   /** Ends the stage's sending, and returns what it sent. */

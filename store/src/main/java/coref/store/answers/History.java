@@ -1,5 +1,6 @@
 package coref.store.answers;
 
+import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
@@ -56,9 +57,7 @@ final class History {
     void send(Mail mail) {
       bySource.forEach(
           (from, targets) ->
-              targets.forEach(
-                  (to, mentions) ->
-                      mail.send(FLOWS, from).fixed64(from).fixed64(to).varint(mentions)));
+              targets.forEach((to, mentions) -> mail.post(FLOWS, from).key(to).varint(mentions)));
     }
 
     private List<EntityChange.Share> from(long entity) {
@@ -72,7 +71,7 @@ final class History {
   History(Shard shard, Mail mail, long epoch) {
     this.shard = shard;
     this.epoch = epoch;
-    mail.receive(FLOWS, in -> flows.add(in.fixed64(), in.fixed64(), in.varint()));
+    mail.each(FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
   }
 
   static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
@@ -87,6 +86,10 @@ final class History {
       List<EntityChange.Share> into = flows.from(entity);
       long left = into.stream().mapToLong(EntityChange.Share::mentions).sum();
       add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, into));
+      if (now == 0) {
+        // The round that retired it named a successor, but later ones may have moved its mentions.
+        Lookup.redirect(entity, into.get(0).entity(), shard);
+      }
     }
   }
 

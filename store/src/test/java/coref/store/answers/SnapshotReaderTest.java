@@ -193,6 +193,22 @@ class SnapshotReaderTest {
   }
 
   @Test
+  void aRetiredIdLeadsToWhereMostOfItsMentionsAreAtTheEndOfTheEpoch() {
+    corpus.put(person("host", "Maria Okafor"), entity(2));
+    List.of("a", "b", "c").forEach(id -> corpus.put(person(id, "Maria Okafor"), entity(1)));
+    corpus.publish();
+
+    // One round merges the entity into the host's, and the next takes two mentions on to a third.
+    corpus.redirect(entity(1), entity(2));
+    corpus.put(person("a", "Maria Okafor"), entity(2));
+    List.of("b", "c").forEach(id -> corpus.put(person(id, "Maria Okafor"), entity(3)));
+
+    SnapshotReader reader = corpus.publish();
+    assertThat(reader.entity(Ids.format(entity(1)), 10, null).join().orElseThrow().entity().id())
+        .isEqualTo(Ids.format(entity(3)));
+  }
+
+  @Test
   void refusesTheCursorOfAnotherEpochOrListingAndADamagedOne() {
     for (int i = 0; i < 4; i++) {
       corpus.put(person("m" + i, "Maria Okafor"), entity(i % 2));

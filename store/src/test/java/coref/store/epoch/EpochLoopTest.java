@@ -93,15 +93,15 @@ final class EpochLoopTest {
             source.read(
                 shard.index(),
                 shard.sharding().shards(),
-                mention -> mail.send(0, Lookup.keyOf(mention.id())).string(mention.id())));
+                mention -> mail.post(0, Lookup.keyOf(mention.id())).string(mention.id())));
     Tally totals =
         workers.run(
             (shard, mail, tally) ->
-                mail.receive(
+                mail.each(
                     0,
-                    in -> {
+                    (key, in) -> {
                       String id = in.string();
-                      shard.put(IDS, Lookup.keyOf(id), id.getBytes(StandardCharsets.UTF_8));
+                      shard.put(IDS, key, id.getBytes(StandardCharsets.UTF_8));
                       tally.add("read", 1);
                     }));
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
