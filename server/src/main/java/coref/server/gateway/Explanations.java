@@ -23,7 +23,9 @@ record Explanations(Epochs epochs, Queries queries, Scorers scorers) {
           Queries.Question<Explanation> question =
               reader ->
                   reader.mention(request.argument()).thenCompose(found -> explain(found, snapshot));
-          return queries.reading(request, 1, question, Explanations::write).apply(snapshot);
+          return queries
+              .reading(request, Queries.MANY, question, Explanations::write)
+              .apply(snapshot);
         });
   }
 

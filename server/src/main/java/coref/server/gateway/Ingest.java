@@ -10,6 +10,7 @@ import coref.store.Manifest;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,11 @@ import org.slf4j.LoggerFactory;
 /** Takes mentions in. A request is checked and admitted as a whole before any of it is stored. */
 final class Ingest implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
-  private static final int APPEND_SECONDS = 10;
+  private static final int APPEND_SECONDS = 8;
+
+  /** A body that waits longer for its parser would be stored after its client has given up. */
+  private static final Duration PARSER_PATIENCE = Duration.ofSeconds(4);
+
   private static final int ROOM_FOR_RULINGS = 10_000;
   private static final String GATEWAY = "Coref-Gateway";
 
@@ -73,6 +78,7 @@ final class Ingest implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> store(Uploads.Upload upload) {
+    long due = System.nanoTime() + PARSER_PATIENCE.toNanos();
     // Asking first spares an overloaded node the parsing.
     return allowance(0)
         .thenCompose(
@@ -80,11 +86,18 @@ final class Ingest implements AutoCloseable {
               if (weight() > 0 && weight() >= allowed) {
                 throw overloaded();
               }
-              return parsers.call(() -> CheckedBody.parse(upload.read()));
+              return parsers.call(() -> parse(upload, due));
             })
         .thenCompose(
             body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)))
         .thenApply(this::acknowledgement);
+  }
+
+  private static CheckedBody parse(Uploads.Upload upload, long due) throws IOException {
+    if (System.nanoTime() - due > 0) {
+      throw overloaded();
+    }
+    return CheckedBody.parse(upload.read());
   }
 
   /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */

@@ -3,6 +3,7 @@ package coref.server.gateway;
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.Mention;
 import coref.model.MentionJson;
+import coref.server.Pool;
 import coref.store.Manifest;
 import coref.store.answers.Cursor;
 import coref.store.answers.Entity;
@@ -26,6 +27,13 @@ import java.util.function.Function;
 /** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
 final class Queries {
   static final int PAGE = 100;
+
+  /** The items to claim for a question that takes as long as a long page. */
+  static final int MANY = PAGE + 1;
+
+  /** Enough to fill the cores while shards are asked. More would only wait where nobody sees it. */
+  static final int AT_ONCE = Math.min(64 * Pool.CORES, 256);
+
   private static final int HITS = 10;
   private static final int REMEMBERED_BYTES = 16 << 20;
   private static final String ATTRIBUTE = "attr.";
@@ -46,8 +54,7 @@ final class Queries {
   /** Long pages have a line of their own, so that they cannot keep the others waiting. */
   private final Turns longPages = new Turns(32, Duration.ofSeconds(4));
 
-  /** A gateway that falls behind refuses early: answers that nobody waits for keep it behind. */
-  private final Turns others = new Turns(256, Duration.ofSeconds(1));
+  private final Turns others = new Turns(AT_ONCE, Duration.ofSeconds(1));
 
   Queries(Deployment deployment, Epochs epochs, Metrics metrics) {
     this.deployment = deployment;
@@ -97,11 +104,16 @@ final class Queries {
     String url = request.http().uri();
     return snapshot ->
         remembered.reply(
-            snapshot.epoch(), url, () -> turns.take(() -> ask(snapshot, question, writer)));
+            snapshot.epoch(),
+            url,
+            () -> turns.take(() -> ask(request, snapshot, question, writer)));
   }
 
   private <T> CompletableFuture<Reply> ask(
-      Manifest snapshot, Question<T> question, Writer<T> writer) {
+      Request request, Manifest snapshot, Question<T> question, Writer<T> writer) {
+    if (request.http().response().closed()) {
+      throw Problem.unavailable("The client has hung up.");
+    }
     long epoch = snapshot.epoch();
     asked.incrementAndGet();
     return question

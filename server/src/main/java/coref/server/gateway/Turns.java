@@ -1,31 +1,54 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Lets a bounded number of queries hold memory at once. The others wait in line, for a while. */
+/**
+ * Lets a bounded number of queries work at once. The others wait in line, for a while. Thread-safe.
+ *
+ * <p>A burst is waited out, but a line that stays slow is an overload (Nichols and Jacobson,
+ * "Controlling Queue Delay", 2012). Whoever then finds the line slow is refused at once. A refusal
+ * that came only at the end of the wait would hold the client's connection as long as an answer
+ * does, and its next requests would time out behind it, unseen.
+ */
 final class Turns {
+  /** The line is slow while its first has waited for more than this part of the patience. */
+  private static final int SLOW_PART = 4;
 
-  /** Not the common pool: on one core, CompletableFuture would start a thread for each task. */
-  private static final Executor ADMITTER = new ForkJoinPool(1);
+  private record Waiter(long since, CompletableFuture<Void> turn) {}
 
-  private final Deque<CompletableFuture<Void>> line = new ArrayDeque<>();
-  private final Duration patience;
+  private final Deque<Waiter> line = new ArrayDeque<>();
+  private final long patience;
+  private final LongSupplier clock;
   private int free;
+  private boolean admitting;
+
+  /** When a newcomer last found the line quick, and when one was last refused. */
+  private long quickAt;
+
+  private long refusedAt;
 
   Turns(int atOnce, Duration patience) {
-    this.patience = patience;
-    free = atOnce;
+    this(atOnce, patience, System::nanoTime);
   }
 
+  Turns(int atOnce, Duration patience, LongSupplier nanoClock) {
+    this.patience = patience.toNanos();
+    this.clock = nanoClock;
+    free = atOnce;
+    quickAt = clock.getAsLong();
+    refusedAt = quickAt - this.patience;
+  }
+
+  /** The work is never begun if the result is a refusal. */
   <T> CompletableFuture<T> take(Supplier<CompletableFuture<T>> work) {
     return turn()
         .thenCompose(
@@ -36,21 +59,46 @@ final class Turns {
   }
 
   private synchronized CompletableFuture<Void> turn() {
-    if (free > 0) {
+    long now = clock.getAsLong();
+    if (line.isEmpty() || now - line.getFirst().since <= patience / SLOW_PART) {
+      quickAt = now;
+    } else if (now - quickAt > patience || now - refusedAt < patience) {
+      refusedAt = now;
+      return failedFuture(
+          Problem.unavailable("This node is overloaded; try again shortly, or ask another."));
+    }
+    if (free > 0 && line.isEmpty()) {
       free--;
       return completedFuture(null);
     }
-    line.add(new CompletableFuture<Void>().orTimeout(patience.toMillis(), MILLISECONDS));
-    // On another thread, or a long line of quick queries would overflow the stack.
-    return line.getLast().thenRunAsync(() -> {}, ADMITTER);
+    line.add(new Waiter(now, new CompletableFuture<Void>().orTimeout(patience, NANOSECONDS)));
+    return line.getLast().turn;
   }
 
-  private synchronized void passOn() {
-    while (!line.isEmpty()) {
-      if (line.remove().complete(null)) {
+  /**
+   * One thread admits at a time, in a loop: a long line of quick queries would overflow a stack.
+   */
+  private void passOn() {
+    synchronized (this) {
+      free++;
+      if (admitting) {
         return;
       }
+      admitting = true;
     }
-    free++;
+    for (Waiter next; (next = admit()) != null; ) {
+      if (!next.turn.complete(null)) {
+        passOn();
+      }
+    }
+  }
+
+  private synchronized Waiter admit() {
+    admitting = free > 0 && !line.isEmpty();
+    if (!admitting) {
+      return null;
+    }
+    free--;
+    return line.remove();
   }
 }

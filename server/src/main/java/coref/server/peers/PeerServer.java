@@ -3,6 +3,7 @@ package coref.server.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.node.Secret;
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.peers.Wire.Frame;
 import io.vertx.core.net.NetServerOptions;
@@ -75,6 +76,9 @@ public final class PeerServer {
   private static Frame reply(Frame call, byte[] payload, Throwable failure) {
     if (failure == null) {
       return new Frame(call.id(), Wire.DONE, payload);
+    }
+    if (BusyException.is(failure)) {
+      return new Frame(call.id(), Wire.BUSY, new byte[0]);
     }
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return new Frame(call.id(), Wire.FAILED, cause.toString().getBytes(UTF_8));

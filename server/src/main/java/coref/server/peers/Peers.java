@@ -3,6 +3,7 @@ package coref.server.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.node.Secret;
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.peers.Wire.Frame;
 import io.vertx.core.net.NetClient;
@@ -114,6 +115,8 @@ public final class Peers {
       }
       if (frame.code() == Wire.DONE) {
         reply.complete(frame.payload());
+      } else if (frame.code() == Wire.BUSY) {
+        reply.completeExceptionally(new BusyException());
       } else {
         reply.completeExceptionally(failure("failed: " + new String(frame.payload(), UTF_8)));
       }

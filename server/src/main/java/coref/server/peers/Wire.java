@@ -23,12 +23,13 @@ import java.util.function.Consumer;
  * frame:  length (4 bytes), id (4), code (1), payload
  * </pre>
  *
- * A call's code is its {@link Call}. Its reply has the same id, and {@link #DONE} or {@link
- * #FAILED}. Replies come in any order.
+ * A call's code is its {@link Call}. Its reply has the same id, and {@link #DONE}, {@link #FAILED}
+ * or {@link #BUSY}. Replies come in any order.
  */
 final class Wire {
   static final int DONE = 0;
   static final int FAILED = 1;
+  static final int BUSY = 2;
 
   private static final String GREETING = "coref/1 ";
   private static final int CHALLENGE_CHARS = 32;

@@ -2,9 +2,11 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.Gatherer;
 import coref.server.Pool;
+import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -17,7 +19,8 @@ import java.util.concurrent.TimeoutException;
  * time than waking a thread does, and replies that come back together leave in one write.
  *
  * <p>The loop waits a moment for each group, so that its replies leave in the same beat. It does
- * not read by itself, since it would then stand still with the disk.
+ * not read by itself, since it would then stand still with the disk. A read that has waited too
+ * long for a thread is refused: its gateway has asked the other copy, or given up.
  */
 final class Convoys {
   /** Larger groups would save little, and leave the pool's other threads idle. */
@@ -27,6 +30,7 @@ final class Convoys {
 
   private final EventLoop loop;
   private final Pool pool;
+  private final Duration longestWait;
   private final Gatherer<Read> waiting;
 
   /**
@@ -34,9 +38,10 @@ final class Convoys {
    */
   private int late;
 
-  private static final class Read {
+  private final class Read {
     final Callable<byte[]> work;
     final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    final long due = System.nanoTime() + longestWait.toNanos();
     byte[] bytes;
     Throwable failure;
 
@@ -46,6 +51,9 @@ final class Convoys {
 
     void run() {
       try {
+        if (System.nanoTime() - due > 0) {
+          throw new BusyException();
+        }
         bytes = work.call();
       } catch (Throwable e) {
         failure = e;
@@ -61,7 +69,8 @@ final class Convoys {
     }
   }
 
-  Convoys(EventLoop loop, Pool pool) {
+  Convoys(EventLoop loop, Pool pool, Duration longestWait) {
+    this.longestWait = longestWait;
     this.loop = loop;
     this.pool = pool;
     this.waiting = new Gatherer<>(loop, this::divide);

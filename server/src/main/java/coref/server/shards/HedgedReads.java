@@ -2,6 +2,7 @@ package coref.server.shards;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.Gatherer;
 import java.io.IOException;
@@ -18,7 +19,8 @@ import java.util.concurrent.CompletionException;
  * Reads a shard from whichever of its copies answers. The next copy is asked as soon as the one
  * before has failed or is late, and the first answer wins (Dean and Barroso, "The Tail at Scale",
  * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one. It is
- * forgiven if its own answer follows soon: a busy core stalls often, but not for long.
+ * forgiven if its own answer follows soon: a busy core stalls often, but not for long. Hedges are
+ * rationed, since in an overload every read is late, and asking twice would double the load.
  *
  * <p>A message costs more than the reads in it. So reads that begin together go first to as few
  * nodes as will do: this one, then the one that holds the most of the rest, and so on.
@@ -38,7 +40,13 @@ public final class HedgedReads {
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
   private static final int FORGIVING_PART = 25;
 
-  /** Every node was asked and has failed. None was merely late. */
+  /** One hedge is earned by so many reads. A read without one waits as many times as long. */
+  private static final int READS_PER_HEDGE = 10;
+
+  /** Enough for the reads that are under way at a node when it is lost. */
+  static final int HEDGES_SAVED = 100;
+
+  /** Every node was asked and has failed. None was merely late, or busy. */
   public static final class AllFailed extends IOException {
     private static final long serialVersionUID = 1L;
 
@@ -58,6 +66,9 @@ public final class HedgedReads {
   private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
 
+  /** In reads. */
+  private int credit = HEDGES_SAVED * READS_PER_HEDGE;
+
   /** A node that lost is asked last for as long as the suspicion lasts. */
   public HedgedReads(EventLoop loop, String self, Duration suspicion) {
     this.self = self;
@@ -76,6 +87,8 @@ public final class HedgedReads {
   private void begin(List<Race> races) {
     long now = System.nanoTime();
     lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
+
+    credit = Math.min(credit + races.size(), HEDGES_SAVED * READS_PER_HEDGE);
 
     List<Race> waiting = new ArrayList<>(races);
     for (String node = self; node != null; node = mostUseful(waiting)) {
@@ -113,6 +126,7 @@ public final class HedgedReads {
     private final long began = System.nanoTime();
     private int asked;
     private int failed;
+    private boolean busy;
     private long timer = -1;
 
     Race(List<String> nodes, Patience patience, Attempt attempt) {
@@ -145,12 +159,22 @@ public final class HedgedReads {
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
-              ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> askNext())
+              ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> hedge())
               : loop.vertx().setTimer(patience.deadline.toMillis(), late -> giveUp("all are late"));
       var unused =
           completedFuture(nodes.get(index))
               .thenCompose(attempt::at)
               .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
+    }
+
+    private void hedge() {
+      if (credit >= READS_PER_HEDGE) {
+        credit -= READS_PER_HEDGE;
+        askNext();
+      } else {
+        timer =
+            loop.vertx().setTimer(patience.hedge.toMillis() * READS_PER_HEDGE, late -> askNext());
+      }
     }
 
     private void ended(int index, byte[] reply, Throwable failure) {
@@ -160,6 +184,7 @@ public final class HedgedReads {
         }
         return;
       }
+      busy |= failure != null && BusyException.is(failure);
       if (failure == null) {
         loop.vertx().cancelTimer(timer);
         nodes.subList(0, index).forEach(loser -> lostAt.put(loser, System.nanoTime()));
@@ -176,7 +201,9 @@ public final class HedgedReads {
       loop.vertx().cancelTimer(timer);
       String message = "No copy of a shard answered (nodes " + nodes + ": " + why + ")";
       result.completeExceptionally(
-          failed > 0 && failed == nodes.size() ? new AllFailed(message) : new IOException(message));
+          failed > 0 && failed == nodes.size() && !busy
+              ? new AllFailed(message)
+              : new IOException(message));
     }
   }
 }

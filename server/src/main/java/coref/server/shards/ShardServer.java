@@ -31,6 +31,7 @@ import org.apache.curator.utils.ThreadUtils;
  */
 public final class ShardServer implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
   private final SegmentFolder folder;
   private final EpochPointer pointer;
@@ -70,7 +71,7 @@ public final class ShardServer implements AutoCloseable {
 
   /** A node's server. Its replies to queries come on the event loop, and together if they can. */
   public ShardServer(SegmentFolder folder, EpochPointer pointer, EventLoop loop) {
-    this(folder, pointer, pool -> new Convoys(loop, pool)::call);
+    this(folder, pointer, pool -> new Convoys(loop, pool, LONGEST_WAIT)::call);
   }
 
   private ShardServer(SegmentFolder folder, EpochPointer pointer, Function<Pool, Reader> through) {

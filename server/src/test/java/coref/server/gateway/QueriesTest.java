@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -149,12 +150,41 @@ class QueriesTest {
 
   @Test
   void aQueryUnderWayIsGivenUpWhenTheNodeIsCutOff() throws Exception {
-    rig.shardsSilent = true;
+    rig.shardsWaitFor = new CompletableFuture<>();
     FutureTask<Answer> answer = new FutureTask<>(() -> rig.get("/v1/mentions/m"));
     new Thread(answer).start();
     Rig.await(() -> rig.unansweredReads.get() > 0);
     rig.cutOff = true;
     problem(answer.get(), 503);
+  }
+
+  @Test
+  void aGatewayWhoseShardsCannotKeepUpRefusesWhatItCannotStartAndRecovers() throws Exception {
+    rig.resolve(Rig.mention("m", "Maria Okafor"));
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    rig.shardsWaitFor = stall;
+    String query = "GET /v1/mentions/m HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\n\r\n";
+    List<Socket> clients = new ArrayList<>();
+    try {
+      while (clients.size() < Queries.AT_ONCE) {
+        clients.add(rig.connect(query.formatted(Rig.TOKENS.of(Role.READ))));
+      }
+      Rig.await(() -> rig.unansweredReads.get() == Queries.AT_ONCE);
+      problem(rig.get("/v1/mentions/m"), 503);
+      assertThat(rig.get("/healthz").status()).isEqualTo(200);
+      rig.resolve(Rig.mention("n", "Jan Novak"));
+
+      stall.complete(null);
+      for (Socket client : clients) {
+        assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      }
+      assertThat(rig.get("/v1/mentions/n").status()).isEqualTo(200);
+      assertThat(rig.unansweredReads).as("reads for the refused").hasValue(Queries.AT_ONCE);
+    } finally {
+      for (Socket client : clients) {
+        client.close();
+      }
+    }
   }
 
   @Test
@@ -176,12 +206,12 @@ class QueriesTest {
     rig.resolve(Rig.mention("m", "Maria Okafor"));
     String search = "/v1/search?name=Maria+Okafor";
     JsonNode first = rig.get(search).json();
-    rig.shardsSilent = true;
+    rig.shardsWaitFor = new CompletableFuture<>();
     assertThat(rig.get(search).json()).isEqualTo(first);
     rig.cutOff = true;
     problem(rig.get(search), 503);
     rig.cutOff = false;
-    rig.shardsSilent = false;
+    rig.shardsWaitFor.complete(null);
     long epoch = rig.resolve(Rig.mention("n", "Maria Okafor"));
     assertThat(rig.get(search).json().get("epoch").asLong()).isEqualTo(epoch);
   }

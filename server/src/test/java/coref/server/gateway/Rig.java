@@ -75,7 +75,7 @@ final class Rig implements Deployment, AutoCloseable {
   volatile boolean epochsHeld;
   volatile boolean cutOff;
   volatile boolean logBroken;
-  volatile boolean shardsSilent;
+  volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
 
@@ -308,9 +308,10 @@ final class Rig implements Deployment, AutoCloseable {
 
   @Override
   public Shards shards(Manifest snapshot, boolean bulk) {
-    if (shardsSilent) {
+    if (!shardsWaitFor.isDone()) {
       unansweredReads.incrementAndGet();
-      return (epoch, shard, request) -> new CompletableFuture<>();
+      return (epoch, shard, request) ->
+          shardsWaitFor.thenCompose(over -> shards(snapshot, bulk).ask(epoch, shard, request));
     }
     return (epoch, shard, request) ->
         readsUntilFailure.getAndDecrement() == 0

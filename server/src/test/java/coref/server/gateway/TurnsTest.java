@@ -7,11 +7,83 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
+  /** Time passes only as a test says, in steps of a hundredth of the patience. */
+  private static final class Simulation {
+    private static final Duration STEP = Duration.ofMinutes(1);
+
+    final AtomicLong steps = new AtomicLong();
+    final Turns turns = new Turns(4, STEP.multipliedBy(100), () -> steps.get() * STEP.toNanos());
+    final Deque<CompletableFuture<Void>> working = new ArrayDeque<>();
+    final List<Long> answeredAfter = new ArrayList<>();
+    int refusedAtOnce;
+
+    /** In each step so many queries come, and one is answered. */
+    void run(int duration, int arrivals) {
+      answeredAfter.clear();
+      refusedAtOnce = 0;
+      for (int step = 0; step < duration; step++) {
+        long now = steps.incrementAndGet();
+        for (int i = 0; i < arrivals; i++) {
+          var reply = turns.take(this::work).thenRun(() -> answeredAfter.add(steps.get() - now));
+          refusedAtOnce += reply.isCompletedExceptionally() ? 1 : 0;
+        }
+        if (!working.isEmpty()) {
+          working.remove().complete(null);
+        }
+      }
+    }
+
+    private CompletableFuture<Void> work() {
+      working.add(new CompletableFuture<>());
+      return working.getLast();
+    }
+  }
+
+  @Test
+  void anOverloadIsRefusedAtOnceWhileTheRestAreAnsweredAndThenItIsForgotten() {
+    Simulation gateway = new Simulation();
+    gateway.run(1000, 2);
+    gateway.run(1000, 2);
+    assertThat(gateway.refusedAtOnce).isBetween(900, 1100);
+    assertThat(gateway.answeredAfter).hasSize(1000).allMatch(steps -> steps < 60);
+
+    gateway.run(100, 0);
+    gateway.run(1000, 1);
+    assertThat(gateway.refusedAtOnce).isZero();
+    assertThat(gateway.answeredAfter).hasSize(1000).containsOnly(0L);
+  }
+
+  @Test
+  void aBurstIsWaitedOut() {
+    Simulation gateway = new Simulation();
+    gateway.run(1, 60);
+    gateway.run(60, 1);
+    assertThat(gateway.refusedAtOnce).isZero();
+  }
+
+  @Test
+  void aLongLineOfQuickWorkDoesNotOverflowTheStack() {
+    Turns turns = new Turns(1, Duration.ofHours(1));
+    CompletableFuture<String> last = new CompletableFuture<>();
+    CompletableFuture<String> slow = last;
+    var unused = turns.take(() -> slow);
+    for (int i = 0; i < 20_000; i++) {
+      last = turns.take(() -> completedFuture("quick"));
+    }
+    slow.complete("done");
+    assertThat(last).isCompletedWithValue("quick");
+  }
+
   @Test
   void workThatWaitsTooLongIsRefusedAndNeverDone() {
     Turns turns = new Turns(1, Duration.ofMillis(1));

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.Pool;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class ConvoysTest {
   private final EventLoop loop = new EventLoop();
   private final Pool pool = new Pool("test", 2);
-  private final Convoys convoys = new Convoys(loop, pool);
+  private final Convoys convoys = new Convoys(loop, pool, Duration.ofHours(1));
 
   @AfterEach
   void stop() {
@@ -57,6 +59,13 @@ class ConvoysTest {
     assertThat(together(List.of(() -> new byte[1])).get(0).get(1, MINUTES)).hasSize(1);
     disk.complete(new byte[2]);
     assertThat(stuck.get(1, MINUTES)).hasSize(2);
+  }
+
+  @Test
+  void aReadThatHasWaitedTooLongIsRefusedAndNotDone() {
+    Convoys impatient = new Convoys(loop, pool, Duration.ofNanos(-1));
+    assertThatThrownBy(() -> impatient.call(() -> new byte[1]).get(1, MINUTES))
+        .hasCauseInstanceOf(BusyException.class);
   }
 
   @Test

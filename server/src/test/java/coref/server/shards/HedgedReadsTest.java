@@ -7,10 +7,12 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.server.BusyException;
 import coref.server.EventLoop;
 import coref.server.shards.HedgedReads.Patience;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +45,7 @@ class HedgedReadsTest {
       case "paused" -> new CompletableFuture<>();
       case "stalled" -> stalled;
       case "dead" -> failedFuture(new IOException("refused"));
+      case "busy" -> failedFuture(new BusyException());
       default -> completedFuture(node.getBytes(UTF_8));
     };
   }
@@ -104,6 +107,28 @@ class HedgedReadsTest {
     assertThat(read(new Patience(NEVER, NEVER), "stalled", "c")).isEqualTo("c");
     stalled.complete("stalled".getBytes(UTF_8));
     assertThat(read(new Patience(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
+  }
+
+  @Test
+  void aBusyCopyIsPassedOverButNotTakenForLost() throws Exception {
+    assertThat(read(new Patience(NEVER, NEVER), "busy", "b")).isEqualTo("b");
+    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER), "busy", "dead"))
+        .hasCauseExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void whenEveryReadIsLateOnlySomeAreAskedTwice() throws Exception {
+    // Timers fire in order, so this one comes after every read's hedge and before its second.
+    Patience patience = new Patience(Duration.ofMillis(200), NEVER);
+    List<String> nodes = List.of("paused", "paused");
+    int many = 3 * HedgedReads.HEDGES_SAVED;
+    CompletableFuture<Integer> attempts = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Collections.nCopies(many, nodes).forEach(same -> reads.read(same, patience, this::ask));
+          loop.execute(() -> loop.vertx().setTimer(201, timer -> attempts.complete(asked.size())));
+        });
+    assertThat(attempts.get(1, MINUTES)).isEqualTo(many + HedgedReads.HEDGES_SAVED);
   }
 
   @Test
