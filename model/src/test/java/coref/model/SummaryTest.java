@@ -137,6 +137,26 @@ class SummaryTest {
     assertThat(bytes(entity)).isEqualTo(bytes(MODEL.summarize(mentions.get(2))));
   }
 
+  /** The sums cannot tell a copy from other mentions, so doubling makes a giant quickly. */
+  @Test
+  void sixtyMillionMentionsAreCountedExactlyAndOutweighNoDecision() {
+    Summary one = MODEL.summarize(jumble(Mention.Type.COMPANY, 1).get(0));
+    Summary giant =
+        Register.sum(MODEL, List.of(company("Apex Ltd", "identifier", "7654321", "city", "Ely")));
+    while (giant.size() < 60_000_000) {
+      Summary half = copy(giant);
+      long gain = giant.gain(half);
+      giant.add(half);
+      assertThat(gain).isLessThan(Ties.WEIGHT / 2);
+      assertThat(copy(giant).score()).isEqualTo(giant.score()).isEqualTo(2 * half.score() + gain);
+      byte[] before = bytes(giant);
+      giant.add(one);
+      assertThat(copy(giant).score()).isEqualTo(giant.score());
+      giant.remove(one);
+      assertThat(bytes(giant)).isEqualTo(before);
+    }
+  }
+
   @Test
   void gainIsTheSameFromEitherSide() {
     for (int i = 0; i < 200; i++) {

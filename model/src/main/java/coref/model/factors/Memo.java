@@ -1,7 +1,5 @@
 package coref.model.factors;
 
-import coref.model.Hashes;
-
 /**
  * What one thread saw last. A search meets the same few values again and again, and then moves on,
  * so small tables in which the newest wins serve well. No score depends on what they hold.
@@ -9,15 +7,15 @@ import coref.model.Hashes;
 final class Memo {
   private static final ThreadLocal<Memo> OF_THREAD = ThreadLocal.withInitial(Memo::new);
   private static final int VALUES = 1 << 10;
-  private static final int LINKS = 1 << 13;
+  private static final int LINKS = 1 << 11;
 
   /** Working room for changing a slot. */
   final Election election = new Election(this);
 
   private final Value[] values = new Value[VALUES];
 
-  /** Each is a link under the high bits of its pair's hash. The low bits say where it lies. */
-  private final long[] links = new long[LINKS];
+  /** In threes: a value's fingerprint, its leader's, and their link under the kind of value. */
+  private final long[] links = new long[3 * LINKS];
 
   private Memo() {}
 
@@ -36,12 +34,15 @@ final class Memo {
 
   /** The {@link Link} of a value to another, which it does not equal. */
   int compare(Value value, Value leader, Noise noise) {
-    long kind = 2L * noise.trait().ordinal() + (noise.person() ? 1 : 0);
-    long pair = Hashes.of(value.fingerprint + kind, leader.fingerprint);
-    int at = (int) pair & (LINKS - 1);
-    if ((links[at] ^ pair) >>> Link.BITS != 0) {
-      links[at] = (pair & ~Link.NONE) | noise.trait().compare(value, leader, noise.person());
+    long kind = 2L * noise.trait().ordinal() + (noise.person() ? 2 : 1);
+    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));
+    if (links[at] != value.fingerprint
+        || links[at + 1] != leader.fingerprint
+        || links[at + 2] >>> Link.BITS != kind) {
+      links[at + 2] = kind << Link.BITS | noise.trait().compare(value, leader, noise.person());
+      links[at] = value.fingerprint;
+      links[at + 1] = leader.fingerprint;
     }
-    return (int) links[at] & Link.NONE;
+    return (int) links[at + 2] & Link.NONE;
   }
 }

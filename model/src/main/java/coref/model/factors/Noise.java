@@ -30,6 +30,9 @@ public record Noise(
   /** A value with this share of the mentions is no accident. */
   private static final double NO_ACCIDENT = 0.25;
 
+  /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
+  private static final long PROVEN = 1 << 18;
+
   private static final double[] LOG_FACTORIALS =
       IntStream.range(0, 256).mapToDouble(Noise::logFactorial).toArray();
 
@@ -88,9 +91,10 @@ public record Noise(
             * (count < LOG_FACTORIALS.length ? LOG_FACTORIALS[(int) count] : logFactorial(count)));
   }
 
-  /** By Stirling's formula, roughly; 0 for 1. */
+  /** By Stirling's formula, roughly; 0 for 1. Beyond {@link #PROVEN} it goes straight on. */
   private static double logFactorial(long n) {
-    return n <= 1 ? 0 : n * StrictMath.log((double) n) - n + 1;
+    double curved = (double) Math.min(n, PROVEN);
+    return n <= 1 ? 0 : n * StrictMath.log(curved) - curved + 1;
   }
 
   void writeTo(ByteWriter out) {

@@ -10,7 +10,6 @@ import java.util.Arrays;
 final class FieldReader {
   private static final int MOST_PARTS = 8;
   private static final int MOST_ITEMS = 32;
-  private static final int MOST_WORDS = 400;
   private static final int PHONE_DIGITS = 7;
 
   /** Added to a hash, so that a value's halves are neither each other nor words. */
@@ -35,7 +34,7 @@ final class FieldReader {
     for (int i = 0; i < own.length; i++) {
       own[i] = WordBuffer.hash(name.words().get(i));
     }
-    words.read(text, MOST_WORDS);
+    words.read(text, Words.MOST_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
       if (words.length(i) > 1 && !contains(own, own.length, hash)) {
@@ -63,7 +62,7 @@ final class FieldReader {
 
   /** Each item's words in any order and without initials, as items are mostly names. */
   private void addItems(String list) {
-    for (int from = 0, to; from < list.length() && count < MOST_WORDS; from = to + 1) {
+    for (int from = 0, to; from < list.length() && count < Words.MOST_IN_TEXT; from = to + 1) {
       to = list.indexOf(';', from);
       to = to < 0 ? list.length() : to;
       words.read(list.substring(from, to), MOST_PARTS);
@@ -85,7 +84,7 @@ final class FieldReader {
   }
 
   private void addWholeAndWords(String value) {
-    words.read(value, MOST_WORDS);
+    words.read(value, Words.MOST_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       addPart(words.hash(i));
     }

@@ -99,7 +99,7 @@ public record Name(List<String> words, String qualifier, String gender) {
 
   /** How many words at the start are marked as the family name by capitals. */
   private static int inCapitals(String text) {
-    if (text.length() < 2 || Character.isLowerCase(text.charAt(1))) {
+    if (text.length() < 2 || Scripts.isLowerCase(text.charAt(1))) {
       return 0;
     }
     Matcher capitals = CAPITALS_FIRST.matcher(text);
@@ -161,7 +161,7 @@ public record Name(List<String> words, String qualifier, String gender) {
 
   /** How many legal forms a text has, and so how many companies it names. */
   static long companiesIn(String text) {
-    List<String> words = joinLetters(Words.of(text, Integer.MAX_VALUE));
+    List<String> words = joinLetters(Words.of(text, Words.MOST_IN_TEXT));
     // "Pvt Ltd" and "GmbH & Co. KG" are one.
     words.removeIf(FILLERS::containsKey);
     return IntStream.range(0, words.size())

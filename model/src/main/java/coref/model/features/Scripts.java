@@ -82,6 +82,11 @@ final class Scripts {
     return kept;
   }
 
+  /** By ICU's tables: the JVM's own differ from one version to the next. */
+  static boolean isLowerCase(char c) {
+    return c < 0x80 ? c >= 'a' && c <= 'z' : UCharacter.isULowercase(c);
+  }
+
   /** Whether this is a script of syllables, written without spaces and family name first. */
   static boolean isSyllable(int codePoint) {
     if (codePoint < FIRST_NON_LATIN) {

@@ -16,8 +16,14 @@ final class Statements {
 
   private static final List<String> IDENTIFIER_CUES =
       List.of("number", "Number", "registered as", "company no", "Company No");
+
+  /** Bounded, or a long run of digits would be divided between the two halves in every way. */
   private static final Pattern CODE =
-      Pattern.compile("[.:]? ((?=[A-Z]{0,3}\\d)[A-Z\\d]{2,}[ -]?\\d{3,}[A-Z]?)(?!\\w)");
+      Pattern.compile("[.:]? ((?=[A-Z]{0,3}\\d)[A-Z\\d]{2,20}[ -]?\\d{3,20}[A-Z]?)(?!\\w)");
+
+  /** How many characters before an identifier may tell whose it is. */
+  private static final int NEARBY = 1000;
+
   private static final List<String> OTHER_NUMBERS =
       List.of("phone", "fax", "case", "claim", "reference", "account");
 
@@ -41,7 +47,8 @@ final class Statements {
     if (code == null || code.length() < 6) {
       return null;
     }
-    String before = text.substring(0, text.indexOf(code));
+    int at = text.indexOf(code);
+    String before = text.substring(Math.max(0, at - NEARBY), at);
     boolean another =
         person
             ? Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find()

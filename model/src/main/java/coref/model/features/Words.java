@@ -8,6 +8,9 @@ public final class Words {
   /** A short text has no more words than this. */
   static final int MOST_JOINED = 12;
 
+  /** Further words of a text are ignored. */
+  static final int MOST_IN_TEXT = 400;
+
   /** For a to z: letters that transliterations and clerks confuse share a sound. 0 is silent. */
   private static final String SOUNDS = "0bkt0fk00kklmn0bkrst0f0s0s";
 

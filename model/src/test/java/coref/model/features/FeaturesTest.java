@@ -22,6 +22,19 @@ class FeaturesTest {
     assertThat(Words.of(piled, 5)).containsExactly("a", "lee");
   }
 
+  /** If either were quadratic, one such mention would hold an epoch up for hours. */
+  @Test
+  void aMegabyteOfDigitsOrOfLoneLettersIsReadInPassing() {
+    assertThat(Statements.identifier("number " + "1".repeat(1 << 20) + "a", false)).isNull();
+    assertThat(Name.ofCompany("Apex Ltd (" + "a ".repeat(1 << 19)).words()).containsExactly("apex");
+  }
+
+  /** Unicode 15 made this letter lower case, so Java 17 and Java 25 disagree on it. */
+  @Test
+  void theOrderOfANameDoesNotDependOnTheJvmsTables() {
+    assertThat(Name.ofPerson("A\u10fcCD John").words()).endsWith("john");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
