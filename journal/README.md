@@ -45,6 +45,7 @@ and some throwaway prototypes from before this repository.
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)
 - [Three copies in place of five](three-copies.md)
+- [Room: mentions first](room.md)
 - [Searching by name without asking every shard](name-search.md)
 
 **The promises**

@@ -51,7 +51,7 @@ now 50,000 mentions a shard, the size of an epoch of a load. A whole refit with 
 
 - **A day during a refit can fill the disks.** On 128 nodes a day of 11.5 million joined the last epoch of the rescoring, when two generations of tables were on disk. Writing failed for lack of
   room, and the epoch began again with the same cut. We stopped before that attempt ended, so it may be that no epoch comes until disk is added. Nothing acknowledged is lost. The check for room
-  before a refit leaves none for a day; an epoch that fails for room should leave its slice of the refit out, or give the refit up.
+  before a refit leaves none for a day; an epoch that fails for room should leave its slice of the refit out, or give the refit up. [It now does](room.md).
 - **Busy nodes are taken for silent.** With no fault, the 128 nodes ran some shards' stages again eight times in 80 minutes.
 - **A distributor on one core is too little for 32 nodes under queries.** There its node was saturated, ZooKeeper sessions expired, stages were run again, and the day had not ended after six minutes.
   Give the seeds two cores from that size on.

@@ -24,6 +24,11 @@ public interface Blobs {
     return put(file, epoch);
   }
 
+  /** On how many disks a blob is stored. */
+  default int copies() {
+    return 1;
+  }
+
   /**
    * Where this node keeps its share of the blobs, as files named by their ids, if they can be read
    * in place. Any of them may be missing, incomplete or damaged, and none may be changed.

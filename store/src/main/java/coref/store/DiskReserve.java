@@ -13,7 +13,26 @@ public final class DiskReserve {
   private static final long BYTES = 128 << 20;
   private static final int CHECK_EVERY_BYTES = 4 << 20;
 
+  /** A bookie stops taking entries before the reserve is reached, and goes on at this. */
+  private static final long BOOKIE_BYTES = 384 << 20;
+
+  /** Mentions leave this much to compaction, so that a full disk can be rid of its garbage. */
+  private static final long COMPACTION_BYTES = 128 << 20;
+
+  /** What a mention takes until its epoch is old: mail, and three copies of what it rewrites. */
+  public static final long BYTES_PER_MENTION = 12 << 10;
+
   private DiskReserve() {}
+
+  /** How many bytes epochs can write to the folder's disk. */
+  public static long room(Path folder) {
+    return Math.max(0, folder.toFile().getUsableSpace() - BOOKIE_BYTES);
+  }
+
+  /** How many mentions may wait for an epoch, for each node that has this {@link #room}. */
+  public static long mentionsThatFit(long room) {
+    return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
+  }
 
   /** Fails unless so many bytes can be written to the folder and leave the reserve. */
   public static void require(Path folder, long bytes) throws IOException {

@@ -37,6 +37,10 @@ public enum Family {
         || table == tables.keys().id();
   }
 
+  public boolean isGeneration() {
+    return this == GENERATION_0 || this == GENERATION_1;
+  }
+
   /** One bit for each of its tables. */
   public long tables() {
     long tables = 0;

@@ -5,6 +5,7 @@ import coref.model.ByteWriter;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Names one immutable file of a shard's rows in one family of tables, and the keys for which it
@@ -29,6 +30,16 @@ public record Segment(
   /** The segments that an export reads. They outlast the others in an old snapshot. */
   public static List<Segment> recordOf(List<Segment> stack) {
     return stack.stream().filter(one -> one.family == Family.RECORD).toList();
+  }
+
+  /** The size of the files, each counted once. */
+  public static long bytesOf(List<Segment> segments) {
+    return segments.stream()
+        .collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max))
+        .values()
+        .stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   public static void write(List<Segment> stack, ByteWriter out) {

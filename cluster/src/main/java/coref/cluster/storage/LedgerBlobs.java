@@ -63,6 +63,11 @@ final class LedgerBlobs implements Blobs {
   }
 
   @Override
+  public int copies() {
+    return NodeConfig.COPIES;
+  }
+
+  @Override
   public Optional<Path> folderOnThisNode() {
     return Optional.of(BlobFiles.folder(node));
   }

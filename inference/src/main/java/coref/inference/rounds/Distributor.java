@@ -66,7 +66,7 @@ public final class Distributor {
         Rounds.search(
             workers,
             context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING),
-            state.review());
+            refitting.review(state));
     rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);

@@ -27,8 +27,10 @@ import coref.model.Summary;
  *
  * @param context of the generation that is being filled
  * @param dispatched whether the epoch's revisions have reached their entities yet
+ * @param advancing whether the slice is taken, or left for a later epoch
  */
-record Mirror(Context context, Slice slice, boolean dispatched) implements Stage {
+record Mirror(Context context, Slice slice, boolean dispatched, boolean advancing)
+    implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
@@ -36,7 +38,7 @@ record Mirror(Context context, Slice slice, boolean dispatched) implements Stage
     Lookup mirror = new Lookup(shard, context.tables());
     Bundles bundles = new Bundles(context, shard, mail);
     long first = slice.first(Long.MAX_VALUE);
-    long last = slice.last(Long.MAX_VALUE);
+    long last = advancing ? slice.last(Long.MAX_VALUE) : first - 1;
     shard.scan(
         live.tables().assignments(),
         (handle, row) -> {

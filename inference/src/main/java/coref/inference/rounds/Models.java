@@ -11,8 +11,8 @@ public interface Models extends Serializable {
   /** Cheap when repeated. */
   Model load(String address);
 
-  /** Whether the tables of a second model would fit beside those in use. */
-  default boolean hasRoomForRefit() {
-    return true;
+  /** Whether this epoch has room for the tables of a second model, beside those in use. */
+  default RefitRoom roomForRefit() {
+    return RefitRoom.ENOUGH;
   }
 }

@@ -72,11 +72,6 @@ final class Refitting {
       return new State(model, generation, score, refit);
     }
 
-    /** The entities to review in this epoch, or null. */
-    Slice review() {
-      return is(Phase.REVIEWING) ? refit.slice() : null;
-    }
-
     boolean is(Phase phase) {
       return refit != null && refit.phase() == phase;
     }
@@ -96,6 +91,12 @@ final class Refitting {
     return previous.mentions() <= Math.max(TINY, mentions / 2);
   }
 
+  /** The entities to review in this epoch, or null. */
+  Slice review(State state) {
+    boolean room = models.roomForRefit() == RefitRoom.ENOUGH;
+    return room && state.is(Phase.REVIEWING) ? state.refit.slice() : null;
+  }
+
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
   State beforeSearch(
       Workers workers, Resolution previous, State state, Size size, boolean requested) {
@@ -106,20 +107,17 @@ final class Refitting {
         || !(requested || isOutgrown(state.model, previous, size))) {
       return state;
     }
-    fitting = null;
-    if (state.is(Phase.RESCORING)) {
-      workers.run(new Discard(1 - state.generation));
-    }
+    giveUp(workers, state);
     Fitted model = save(Fitting.fit(Fitting.survey(workers)), size);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
-    return rescore(workers, state.with(refit), previous.epoch() + 1, false);
+    return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
 
   /** Runs after the search: takes a refit one step on, and begins one if it is due. */
   State afterSearch(
       Workers workers, Resolution previous, State state, Size size, boolean requested) {
-    if (state.is(Phase.REVIEWING)) {
-      Slice next = state.review().next();
+    if (review(state) != null) {
+      Slice next = review(state).next();
       state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
     }
     boolean justFitted = !state.model.equals(previous.model());
@@ -131,15 +129,25 @@ final class Refitting {
         || (state.refit == null && isOutgrown(state.model, previous, size))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
-    if ((state.is(Phase.DUE) || state.is(Phase.FITTING)) && !models.hasRoomForRefit()) {
-      // One that filled the disks could neither end nor let any other epoch be published.
-      fitting = null;
-      return state.with(null);
+    RefitRoom room = models.roomForRefit();
+    if (room == RefitRoom.NONE) {
+      return giveUp(workers, state);
     }
-    if (state.is(Phase.FITTING)) {
+    boolean advancing = room == RefitRoom.ENOUGH;
+    if (advancing && state.is(Phase.FITTING)) {
       state = fit(workers, state, size, added == 0);
     }
-    return state.is(Phase.RESCORING) ? rescore(workers, state, previous.epoch() + 1, true) : state;
+    return state.is(Phase.RESCORING)
+        ? rescore(workers, state, previous.epoch() + 1, true, advancing)
+        : state;
+  }
+
+  private State giveUp(Workers workers, State state) {
+    fitting = null;
+    if (state.is(Phase.RESCORING)) {
+      workers.run(new Discard(1 - state.generation));
+    }
+    return state.with(null);
   }
 
   private static boolean isOutgrown(Fitted model, Resolution previous, Size size) {
@@ -174,16 +182,18 @@ final class Refitting {
     return state.with(new Refit(Phase.RESCORING, save(fitted.join(), surveyed), first, 0));
   }
 
-  private State rescore(Workers workers, State state, long epoch, boolean dispatched) {
+  /** Unless it is advancing, it only keeps the earlier slices up to date. */
+  private State rescore(
+      Workers workers, State state, long epoch, boolean dispatched, boolean advancing) {
     Refit refit = state.refit;
     int other = 1 - state.generation;
     Context context =
         new Context(
             epoch, 0, settings, models, refit.model().address(), other, Context.Mode.RESCORING);
-    workers.run(new Mirror(context, refit.slice(), dispatched));
+    workers.run(new Mirror(context, refit.slice(), dispatched, advancing));
     long score = refit.score() + workers.run(new Rebuild(context)).get(Counts.GAIN);
     workers.run(new Probe(context, false));
-    Slice next = refit.slice().next();
+    Slice next = advancing ? refit.slice().next() : refit.slice();
     if (next != null) {
       return state.with(new Refit(Phase.RESCORING, refit.model(), next, score));
     }

@@ -86,8 +86,8 @@ final class DistributorTest {
       }
 
       @Override
-      public boolean hasRoomForRefit() {
-        return false;
+      public RefitRoom roomForRefit() {
+        return RefitRoom.NONE;
       }
     }
     Distributor distributor =

@@ -29,6 +29,9 @@ public interface Deployment {
    */
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
+  /** How many mentions this node's disk can see through an epoch. */
+  long roomForMentions();
+
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
 

@@ -88,6 +88,7 @@ final class Ingest implements AutoCloseable {
               }
               return parsers.call(() -> parse(upload, due));
             })
+        .thenApply(this::requireRoom)
         .thenCompose(
             body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)))
         .thenApply(this::acknowledgement);
@@ -98,6 +99,18 @@ final class Ingest implements AutoCloseable {
       throw overloaded();
     }
     return CheckedBody.parse(upload.read());
+  }
+
+  /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
+  private CheckedBody requireRoom(CheckedBody body) {
+    long room = deployment.roomForMentions();
+    if (Backlog.weightOf(body) > room) {
+      throw Problem.overloaded(
+          "This node's disk has room to resolve %d more mentions at a time. Send fewer, try again"
+                  .formatted(room)
+              + " later or at another node, or add nodes. Nothing was stored.");
+    }
+    return body;
   }
 
   /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */

@@ -5,16 +5,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.server.gateway.Deployment;
 import coref.server.shards.ShardRead;
 import coref.server.shards.ShardServer;
+import coref.store.DiskReserve;
 import coref.store.Manifest;
 import coref.store.Storage;
 import coref.store.answers.Shards;
 import coref.store.epoch.EpochLoop;
+import coref.store.segment.SegmentFolder;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The only gateway, beside the only copy of every shard. */
-record LocalDeployment(Storage storage, ShardServer server, EpochLoop epochs)
+record LocalDeployment(
+    Storage storage, SegmentFolder segments, ShardServer server, EpochLoop epochs)
     implements Deployment {
   @Override
   public Shards shards(Manifest snapshot, boolean bulk) {
@@ -28,7 +31,12 @@ record LocalDeployment(Storage storage, ShardServer server, EpochLoop epochs)
 
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
-    return completedFuture(bearable);
+    return completedFuture(Math.min(bearable, roomForMentions()));
+  }
+
+  @Override
+  public long roomForMentions() {
+    return DiskReserve.mentionsThatFit(segments.room());
   }
 
   @Override

@@ -87,7 +87,7 @@ public final class LocalService implements AutoCloseable {
                 STANDARD.withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))));
     parts.register(epochs::close);
 
-    Gateway gateway = new Gateway(new LocalDeployment(storage, server, epochs), limits);
+    Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);
     parts.register(gateway::close);
     parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();

@@ -26,6 +26,7 @@ import coref.server.shards.HedgedReads.Patience;
 import coref.server.shards.Keeper;
 import coref.server.shards.ShardRead;
 import coref.server.shards.ShardServer;
+import coref.store.DiskReserve;
 import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.Stacks;
@@ -211,9 +212,13 @@ public final class NodeServer implements Deployment {
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
     List<String> gateways = cluster.gateways();
-    long free = node.segments().toFile().getUsableSpace();
-    return backlog.allowed(
-        gateways, SharedBacklog.fitting(bearable, free, gateways.size()), wanted);
+    long fitting = Math.min(bearable, roomForMentions() * Math.max(1, gateways.size()));
+    return backlog.allowed(gateways, fitting, wanted);
+  }
+
+  @Override
+  public long roomForMentions() {
+    return DiskReserve.mentionsThatFit(DiskReserve.room(node.segments()));
   }
 
   /** The distributor looks for work by itself. */

@@ -20,13 +20,6 @@ final class SharedBacklog {
 
   private static final Duration FRESH = Duration.ofMillis(250);
 
-  /**
-   * What a mention takes until its epoch is old: mail, and three copies of all that it rewrites.
-   */
-  private static final long DISK_BYTES_PER_MENTION = 20 << 10;
-
-  private static final int MOST_SHRINKING = 16;
-
   private final String self;
   private final Function<String, CompletableFuture<Long>> backlogOf;
   private CompletableFuture<Long> spare;
@@ -35,15 +28,6 @@ final class SharedBacklog {
   SharedBacklog(String self, Function<String, CompletableFuture<Long>> backlogOf) {
     this.self = self;
     this.backlogOf = backlogOf;
-  }
-
-  /**
-   * Cuts the backlog down to what nodes with so much free disk can take on, so that epochs shrink
-   * as the disks fill. Never to nothing: this node's disk may be the only one that is full.
-   */
-  static long fitting(long bearable, long freeBytes, int nodes) {
-    long room = freeBytes / DISK_BYTES_PER_MENTION * nodes;
-    return Math.min(bearable, Math.max(room, bearable / MOST_SHRINKING));
   }
 
   /** The gateways are in an order that all of them agree on. */

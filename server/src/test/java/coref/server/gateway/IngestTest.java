@@ -97,6 +97,15 @@ class IngestTest {
   }
 
   @Test
+  void whatTheDiskCouldNotResolveIsRefusedThoughNothingWaits() throws Exception {
+    try (Rig rig = new Rig(folder, SMALL)) {
+      rig.room = 10;
+      problem(rig.post(Rig.mentions(0, 11)), 429);
+      assertThat(rig.post(Rig.mentions(0, 10)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void stalledUploadsLoseTheirMemoryToOthers() throws Exception {
     try (Rig rig = new Rig(folder, SMALL);
         Socket first = stall(rig, 7400);

@@ -89,6 +89,7 @@ final class Rig implements Deployment, AutoCloseable {
   private final Limits limits;
   private EventLoop loop;
   Gateway gateway;
+  volatile long room = Long.MAX_VALUE;
   URI url;
 
   Rig(Path folder, Limits limits) throws IOException {
@@ -327,6 +328,11 @@ final class Rig implements Deployment, AutoCloseable {
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
     return completedFuture(bearable);
+  }
+
+  @Override
+  public long roomForMentions() {
+    return room;
   }
 
   @Override

@@ -56,11 +56,4 @@ class SharedBacklogTest {
     allowed(many, 150, Map.of());
     assertThat(asked).hasSize(31);
   }
-
-  @Test
-  void theBacklogShrinksWithTheFreeDiskButNeverToNothing() {
-    assertThat(SharedBacklog.fitting(1_600_000, 7L << 30, 8)).isEqualTo(1_600_000);
-    assertThat(SharedBacklog.fitting(1_600_000, 1L << 30, 8)).isBetween(200_000L, 800_000L);
-    assertThat(SharedBacklog.fitting(1_600_000, 0, 8)).isEqualTo(100_000);
-  }
 }

@@ -12,7 +12,6 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -52,10 +51,23 @@ public final class Compactor {
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
    * @param ratio a layer is merged once those above it are this many times its size
    * @param mostGarbage the share of the old segments' bytes that may be of no use
+   * @param room the most that merges may write, on average
+   * @param cramped whether the disk is so full that merges should use all of that
    */
-  public record Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage)
+  public record Limits(
+      long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, boolean cramped)
       implements Serializable {
     public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 2.5, 0.15);
+
+    /** With ample room. */
+    public Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
+      this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, false);
+    }
+
+    public Limits within(long room, boolean cramped) {
+      double garbage = cramped ? mostGarbage / 2 : mostGarbage;
+      return new Limits(Math.min(youngBytes, room), fileBytes, ratio, garbage, room, cramped);
+    }
   }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
@@ -130,7 +142,7 @@ public final class Compactor {
             : segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
-    long budget = BUDGET_IN_DELTAS * whole.bytesOf(delta);
+    long budget = limits.cramped ? limits.room : BUDGET_IN_DELTAS * whole.bytesOf(delta);
     List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
     List<Segment> merged = new ArrayList<>();
@@ -152,7 +164,7 @@ public final class Compactor {
     stack.addAll(merged);
     stack.addAll(segments.subList(old, kept));
     stack.addAll(added);
-    return new Result(stack, bytes(added), bytes(merged));
+    return new Result(stack, Segment.bytesOf(added), Segment.bytesOf(merged));
   }
 
   /** How many young segments go into the delta. The tiniest count as equal, to keep tiers few. */
@@ -185,13 +197,14 @@ public final class Compactor {
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<Slice> slices = whole.split(SLICES);
     List<Merge> merges = new ArrayList<>();
-    if (Garbage.liveBytes(layers, slices) < bytes(segments) * (1 - limits.mostGarbage)) {
+    if (Garbage.liveBytes(layers, slices) < Segment.bytesOf(segments) * (1 - limits.mostGarbage)) {
       List<Merge> due = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
-      merges.addAll(affordable(new MergeQueue(segments).byReward(due), budget));
+      merges.addAll(affordable(new MergeQueue(segments).byReward(due), budget, limits.room));
     }
     List<Merge> due =
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
-    merges.addAll(affordable(new MergeQueue(segments).deepestFirst(due), budget));
+    long room = limits.room - merges.stream().mapToLong(Merge::bytes).sum();
+    merges.addAll(affordable(new MergeQueue(segments).deepestFirst(due), budget, room));
     return merges;
   }
 
@@ -206,15 +219,15 @@ public final class Compactor {
    * epochs keep to their budget on average, with no account to carry over, and the shards of a
    * node, which all fill alike, do not all merge in the same one.
    */
-  private List<Merge> affordable(List<Merge> due, long budget) {
+  private List<Merge> affordable(List<Merge> due, long budget, long room) {
     int count = 0;
-    for (long left = budget; count < due.size(); count++) {
+    for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
       boolean overdue = count == 0 && due.get(0).inputs().size() >= OVERDUE;
-      if (left < bytes * luck && !overdue) {
+      if ((overdue ? room : Math.min(room, budget)) - spent < bytes * luck) {
         break;
       }
-      left -= bytes;
+      spent += bytes;
     }
     return due.subList(0, count);
   }
@@ -246,15 +259,5 @@ public final class Compactor {
       }
     }
     return left;
-  }
-
-  /** The size of the files, each counted once. */
-  private static long bytes(List<Segment> segments) {
-    return segments.stream()
-        .collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max))
-        .values()
-        .stream()
-        .mapToLong(Long::longValue)
-        .sum();
   }
 }

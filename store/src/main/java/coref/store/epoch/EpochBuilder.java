@@ -22,12 +22,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(EpochBuilder.class);
+
+  /** The record, the directory, and one generation. */
+  private static final int FAMILIES_AT_ONCE = 3;
 
   /** The stages of an epoch, but for the last. */
   interface Resolver {
@@ -39,8 +43,19 @@ final class EpochBuilder {
   private final EpochWorkers.Factory factory;
   private final StoredModels models = new StoredModels();
   private final Resolver resolver;
+  private final Rations rations;
+  private Rations.Ration ration;
 
   EpochBuilder(Site site, EpochWorkers.Factory factory, Function<Models, Resolver> resolver) {
+    this(site, factory, resolver, System::nanoTime);
+  }
+
+  EpochBuilder(
+      Site site,
+      EpochWorkers.Factory factory,
+      Function<Models, Resolver> resolver,
+      LongSupplier clock) {
+    this.rations = new Rations(site.storage().blobs().copies(), clock);
     this.site = site;
     this.factory = factory;
     this.resolver = resolver.apply(models);
@@ -56,13 +71,29 @@ final class EpochBuilder {
     };
   }
 
+  /** Whether there is work although no mention waits. */
+  boolean isWorthAnEpoch(Manifest base) {
+    return rations.isWorthAnEpoch(base);
+  }
+
+  Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
+    try {
+      Manifest next = buildInPasses(base, cut, refitRequests);
+      rations.built(ration, next.report().bytesWritten() > 0);
+      return next;
+    } catch (IOException | RuntimeException e) {
+      rations.failed(base);
+      throw e;
+    }
+  }
+
   /**
    * A cut never shrinks, so one that is too much for some shard's heap is taken in several passes.
    * Each writes its segments, and only the last one's snapshot is published.
    */
-  Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
+  private Manifest buildInPasses(Manifest base, Cut cut, long refitRequests) throws IOException {
     long start = System.nanoTime();
-    models.follow(base);
+    long mentions = cut.mentionsSince(base.cut());
     Source source = LogSource.between(base.cut(), cut);
     Deque<Share> shares = new ArrayDeque<>(List.of(new Share(0, 1)));
     Manifest built = base;
@@ -70,8 +101,8 @@ final class EpochBuilder {
     while (!shares.isEmpty()) {
       Share share = shares.pop();
       boolean refit = shares.isEmpty() && refitRequests > base.refitRequests();
-      try (EpochWorkers workers = factory.begin(built, cut.mentionsSince(base.cut()))) {
-        built = pass(workers, built, share.of(source), refit, totals);
+      try (EpochWorkers workers = factory.begin(built, mentions)) {
+        built = pass(workers, built, share.of(source), mentions, refit, totals);
       } catch (OverflowException e) {
         LOG.warn("epoch {} is taken in more passes: {}", base.epoch() + 1, e.getMessage());
         share.halves().forEach(shares::push);
@@ -96,12 +127,21 @@ final class EpochBuilder {
 
   /** The same epoch and cut as the base, with the source's mentions resolved and written. */
   private Manifest pass(
-      EpochWorkers workers, Manifest base, Source source, boolean refit, Tally totals) {
+      EpochWorkers workers,
+      Manifest base,
+      Source source,
+      long mentions,
+      boolean refit,
+      Tally totals) {
     Pipeline pipeline = new Pipeline(workers);
+    ration = rations.draw(pipeline, base, mentions);
+    models.follow(base, ration.refit());
     Distributor.Outcome outcome =
         site.host(
             () -> resolver.resolve(pipeline, base.epoch() + 1, base.resolution(), source, refit));
-    Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT));
+    Compactor.Limits limits =
+        Compactor.Limits.DEFAULT.within(ration.mergedBytes() / FAMILIES_AT_ONCE, ration.cramped());
+    Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, limits));
     List<List<Segment>> stacks = WriteSegments.stacks(written);
     if (stacks.size() != base.segments().size()) {
       throw new IllegalStateException(

@@ -137,7 +137,7 @@ public final class EpochLoop implements AutoCloseable {
     Cut cut = storage.log().cut(base.cut());
     long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
     if (LogSource.between(base.cut(), cut).isEmpty()
-        && base.resolution().settled()
+        && !builder.isWorthAnEpoch(base)
         && refitRequests == base.refitRequests()) {
       bursts.idle();
       return false;

@@ -1,19 +1,16 @@
 package coref.store.epoch;
 
 import coref.inference.rounds.Models;
+import coref.inference.rounds.RefitRoom;
 import coref.model.Model;
 import coref.store.Blobs;
-import coref.store.Family;
 import coref.store.Manifest;
-import coref.store.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
@@ -21,44 +18,25 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoredModels implements Models {
   private static final long serialVersionUID = 1L;
-  private static final Logger LOG = LoggerFactory.getLogger(StoredModels.class);
 
   /** The model in use, the one of a refit, and some room for older snapshots. */
   private static final int CACHED = 4;
 
   private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
 
-  /** For each byte of a generation on this node: the new one, and the stages' mail. */
-  private static final double REFIT_ROOM = 1.5;
-
   private long epoch;
-  private double generationShare;
-  private boolean warned;
+  private RefitRoom room;
 
   StoredModels() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
-  void follow(Manifest base) {
-    epoch = base.epoch() + 1;
-    double all = 1;
-    double generation = 0;
-    for (Segment segment : base.segments().get(0)) {
-      all += segment.bytes();
-      boolean rebuilt =
-          segment.family() == Family.GENERATION_0 || segment.family() == Family.GENERATION_1;
-      generation += rebuilt ? segment.bytes() : 0;
-    }
-    generationShare = generation / all;
+  void follow(Manifest base, RefitRoom room) {
+    this.epoch = base.epoch() + 1;
+    this.room = room;
   }
 
-  /** Judges by this node, which holds as much as any other. */
   @Override
-  public boolean hasRoomForRefit() {
-    boolean room = Site.current().segments().hasRoomFor(REFIT_ROOM * generationShare);
-    if (!room && !warned) {
-      LOG.warn("A refit is due, and the disks have no room for it. The old model stays; add nodes");
-    }
-    warned = !room;
+  public RefitRoom roomForRefit() {
     return room;
   }
 

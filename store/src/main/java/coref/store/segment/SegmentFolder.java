@@ -7,24 +7,22 @@ import coref.store.DiskReserve;
 import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Segment;
-import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +57,7 @@ public final class SegmentFolder implements AutoCloseable {
 
   private final Path folder;
   private final Blobs blobs;
+  private final LongSupplier room;
   private final Sweeper sweeper;
   private final ScheduledExecutorService timer;
   private final Map<Path, Use> uses = new HashMap<>();
@@ -69,8 +68,13 @@ public final class SegmentFolder implements AutoCloseable {
 
   private boolean closed;
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   public SegmentFolder(Path folder, Blobs blobs) throws IOException {
+    this(folder, blobs, () -> DiskReserve.room(folder));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public SegmentFolder(Path folder, Blobs blobs, LongSupplier room) throws IOException {
+    this.room = room;
     this.folder = Files.createDirectories(folder);
     this.blobs = blobs;
     this.sweeper = new Sweeper(folder);
@@ -143,15 +147,9 @@ public final class SegmentFolder implements AutoCloseable {
     }
   }
 
-  /** Whether the disk has so many times as much free as the node's segments take. */
-  public boolean hasRoomFor(double times) {
-    long taken = bytesIn(folder) + blobs.folderOnThisNode().map(SegmentFolder::bytesIn).orElse(0L);
-    return times * taken <= folder.toFile().getUsableSpace();
-  }
-
-  private static long bytesIn(Path folder) {
-    File[] files = Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]);
-    return Arrays.stream(files).mapToLong(File::length).sum();
+  /** How many more bytes this node can store. */
+  public long room() {
+    return room.getAsLong();
   }
 
   /** A name for a short-lived file. If its process dies, the file is swept away like any other. */

@@ -1,0 +1,37 @@
+# Room: mentions first
+
+**The problem.** On 128 nodes with 3 million mentions each, [a day arrived during a refit](climbing-the-ladder.md#what-is-not-mended), and its epoch
+filled the disks. It was repeated with the same cut, the same slice of the refit and the same compaction. Nothing suggested that it would ever succeed, and promise 5
+says that epochs keep coming. Three things drew on the same free disk, each as if it were alone: the gateways, the refit, which looked once before it began, and
+compaction, which never looked. And the backlog never shrank below a sixteenth, so ingest alone would have filled a disk in the end.
+
+## What cannot be done afterwards
+
+We first looked for a way out of a full disk, on paper.
+
+| | why not |
+| --- | --- |
+| Take a smaller cut | Promise 5 fixes what the next snapshot must hold |
+| Publish an epoch that only drops the half-built tables | The same: it would be E+2 for some mention |
+| Delete those tables before publishing | Servers and tasks open all of a stack, and a new distributor would not know |
+| Take the cut in passes | What a pass replaces is freed only after the publication |
+
+So room for what has been acknowledged must never be given to anything else.
+
+## What we built
+
+- **Gateways** acknowledge one mention for each 12 KiB of their disk beyond the last 512 MiB, and then answer 429. That now holds for a single request too, and in `coref serve`.
+- **An epoch measures** the disks in a stage of its own (`MeasureRoom`), at most every ten seconds. The distributor's own disk had stood for all. The fullest quarter
+  does not count, or one node with a foreign file on its disk would stop compaction everywhere.
+- **`Rations`** sets aside the cut's need. Half of the rest goes to the refit's slice, if it fits, and then to compaction. The other half is for what gateways accept meanwhile.
+- **A refit waits** without its slice, and keeps the earlier ones up to date. After three minutes without room, or five failures of one slice, it is given up and its files are freed.
+- **A failed attempt** is repeated without the slice and with half the compaction, whatever the cause. We did not try to tell a full disk from other failures: it can arrive as
+  too few bookies, a timeout, or an executor that has died.
+- **A nearly full cluster compacts** with all the room it has, and goes on doing so in empty epochs until no garbage is left. Otherwise one that refuses mentions would have no epochs, and keep its garbage.
+
+`FullDiskTest` fills a simulated disk during a refit. With the refit made to go on regardless, as it did, both its cases fail ten attempts out of ten for want of space.
+
+## Limits
+
+The 12 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. A cut that needs far more, on a disk that is nearly full, or a foreign
+file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.

@@ -1,0 +1,164 @@
+package coref.store.epoch;
+
+import coref.inference.rounds.RefitRoom;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
+import coref.inference.stage.Workers;
+import coref.store.DiskReserve;
+import coref.store.Family;
+import coref.store.Manifest;
+import coref.store.Segment;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shares out the room on the disks, so that epochs keep coming however little there is.
+ *
+ * <p>Acknowledged mentions come first, and gateways acknowledge only {@linkplain
+ * DiskReserve#mentionsThatFit as many as fit}. A refit and compaction can wait, and together get
+ * half of what is left: the other half is for the mentions that arrive meanwhile. The sizes are
+ * estimates, so each failed attempt halves that share, and the next leaves the refit out.
+ */
+final class Rations {
+  private static final Logger LOG = LoggerFactory.getLogger(Rations.class);
+
+  /** From a publication until the disks are rid of what it replaced. */
+  static final Duration COLLECTION = Collector.WHOLE_FOR.plusSeconds(20);
+
+  /** A refit that has had no room for so long is given up, which frees its tables. */
+  static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** So is one whose slice has failed so often, for whatever reason. */
+  private static final int MOST_FAILED_SLICES = 5;
+
+  /** Epochs that are shorter than this hardly change the disks, and are spared the stage. */
+  private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
+
+  /** For each mention of a refit's slice: its mail, and the copies of its new rows. */
+  private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
+
+  /** For each byte of the generation in use, before a refit may begin. */
+  private static final double REFIT_ROOM = 1.5;
+
+  /** A shard that has less room than this share of its size tolerates little garbage. */
+  private static final double CRAMPED = 0.15;
+
+  /**
+   * What an epoch may do besides taking its mentions in.
+   *
+   * @param mergedBytes how much compaction may write for each shard, in one copy
+   */
+  record Ration(RefitRoom refit, long mergedBytes, boolean cramped) {}
+
+  private final int copies;
+  private final LongSupplier clock;
+  private long room;
+  private long measuredAt;
+  private long refitFittedAt;
+  private long builtAt;
+  private int failures;
+  private int failedSlices;
+  private boolean refitFits = true;
+  private boolean untidy;
+
+  /** The clock is monotonic, in nanoseconds. */
+  Rations(int copies, LongSupplier clock) {
+    this.copies = copies;
+    this.clock = clock;
+    refitFittedAt = clock.getAsLong();
+    measuredAt = refitFittedAt - MEASURE_EVERY.toNanos();
+  }
+
+  /** Runs before the first stage of an attempt. */
+  Ration draw(Workers workers, Manifest base, long mentions) {
+    if (failures > 0 || hasPassed(MEASURE_EVERY, measuredAt)) {
+      room = MeasureRoom.forEachShard(workers);
+      measuredAt = clock.getAsLong();
+    }
+    int shards = base.sharding().shards();
+    long spare = Math.max(0, room - mentions * DiskReserve.BYTES_PER_MENTION / shards);
+    Refit refit = base.resolution().refit();
+    long slice =
+        isUnderWay(refit)
+            ? base.resolution().mentions() / shards / refit.slice().of() * SLICE_BYTES_PER_MENTION
+            : 0;
+    boolean fits =
+        isUnderWay(refit)
+            ? slice <= spare / 2
+            : REFIT_ROOM * onDisk(base, Family::isGeneration) <= spare;
+    RefitRoom verdict = judge(refit, fits);
+    long left = spare / 2 - (verdict == RefitRoom.ENOUGH ? slice : 0);
+    return new Ration(
+        verdict,
+        (left >> Math.min(failures, Long.SIZE - 1)) / copies,
+        room < CRAMPED * onDisk(base, family -> true));
+  }
+
+  private RefitRoom judge(Refit refit, boolean fits) {
+    if (refitFits) {
+      refitFittedAt = clock.getAsLong();
+    }
+    refitFits = fits;
+    if (fits ? failedSlices < MOST_FAILED_SLICES : !hasPassed(PATIENCE, refitFittedAt)) {
+      return fits && failures == 0 ? RefitRoom.ENOUGH : RefitRoom.NOT_YET;
+    }
+    if (refit != null) {
+      LOG.warn(
+          "The refit is given up: {}",
+          fits
+              ? "its epochs fail"
+              : "the disks have no room for it. Add nodes, and ask for another");
+    }
+    return RefitRoom.NONE;
+  }
+
+  private static boolean isUnderWay(Refit refit) {
+    return refit != null && (refit.phase() == Phase.RESCORING || refit.phase() == Phase.REVIEWING);
+  }
+
+  /** Of all copies of the first shard, which is like any other. */
+  private double onDisk(Manifest snapshot, Predicate<Family> families) {
+    List<Segment> stack = snapshot.segments().get(0);
+    return (double) copies
+        * Segment.bytesOf(stack.stream().filter(one -> families.test(one.family())).toList());
+  }
+
+  /** The attempt from this snapshot has failed. */
+  void failed(Manifest base) {
+    if (failures++ == 0 && refitFits && isUnderWay(base.resolution().refit())) {
+      failedSlices++;
+    }
+  }
+
+  /**
+   * The attempt has succeeded.
+   *
+   * @param wrote whether it wrote any segment
+   */
+  void built(Ration ration, boolean wrote) {
+    failures = 0;
+    failedSlices = ration.refit == RefitRoom.NOT_YET ? failedSlices : 0;
+    untidy = ration.cramped && wrote;
+    builtAt = clock.getAsLong();
+  }
+
+  /**
+   * Whether an epoch without mentions would do any good now. When room is short, it has to wait for
+   * the collector. Such epochs then compact until no garbage is left, since a cluster that refuses
+   * mentions would have no others.
+   */
+  boolean isWorthAnEpoch(Manifest base) {
+    boolean collected = hasPassed(COLLECTION, builtAt);
+    return base.resolution().settled()
+        ? untidy && collected
+        : refitFits || base.resolution().refit() == null || collected;
+  }
+
+  private boolean hasPassed(Duration time, long since) {
+    return clock.getAsLong() - since >= time.toNanos();
+  }
+}
