@@ -46,7 +46,7 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
   private final Callable<List<Long>> ofInterest;
 
   /** Lists, for BookKeeper, the folders of the ledgers that are of interest at the time. */
-  LedgerFolders(
+  public LedgerFolders(
       AbstractConfiguration<?> settings, ZooKeeper zooKeeper, Callable<List<Long>> ofInterest) {
     super(settings, zooKeeper);
     this.ofInterest = ofInterest;

@@ -11,9 +11,12 @@ import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** BookKeeper's ZooKeeper client, with sessions that choose their voter as all of ours do. */
 final class RenewingZooKeeper extends ZooKeeperClient {
+  private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
   static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
   private static final int SESSION_MILLIS = ZooKeepers.SHORT_SESSION_MILLIS;
@@ -68,6 +71,9 @@ final class RenewingZooKeeper extends ZooKeeperClient {
   @Override
   protected synchronized ZooKeeper createZooKeeper() throws IOException {
     if (session == null || !(closed || session.getState().isAlive())) {
+      if (session != null) {
+        LOG.warn("The session with ZooKeeper has expired. Opening another");
+      }
       session = ZooKeepers.session(node, SESSION_MILLIS, watchers, voter -> true);
     }
     return session;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.zookeeper.Ensemble;
-import coref.cluster.zookeeper.VoterStatus;
 import coref.model.BadInputException;
 import java.io.File;
 import java.io.IOException;
@@ -48,7 +47,6 @@ public final class LocalCluster {
 
   private final Path dir;
   private final Map<String, Process> started = new HashMap<>();
-  private boolean founding;
 
   public LocalCluster(Path dir) {
     this.dir = dir.toAbsolutePath().normalize();
@@ -107,7 +105,7 @@ public final class LocalCluster {
    */
   public Listing start(List<String> main) throws IOException {
     Path listingFile = dir.resolve("cluster.json");
-    founding = !Files.exists(listingFile);
+
     List<Entry> entries = new ArrayList<>();
     for (NodeConfig node : nodes()) {
       Optional<ProcessHandle> running = supervisor(node);
@@ -142,18 +140,13 @@ public final class LocalCluster {
     return command;
   }
 
-  /**
-   * Waits until each node has joined and passes the test. In a new cluster every voter must serve
-   * too: one that has never caught up would wait for ever for a witness that is then lost.
-   */
+  /** Waits until each node has joined and passes the test. */
   public void await(Predicate<NodeConfig> ready, Duration limit)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     List<NodeConfig> nodes = nodes();
     for (NodeConfig node : nodes) {
-      while (status(node).filter(NodeStatus::joined).isEmpty()
-          || !ready.test(node)
-          || (founding && isVoterThatDoesNotServe(node))) {
+      while (status(node).filter(NodeStatus::joined).isEmpty() || !ready.test(node)) {
         for (NodeConfig any : nodes) {
           failIfExited(any);
         }
@@ -165,13 +158,6 @@ public final class LocalCluster {
         Thread.sleep(POLL_MILLIS);
       }
     }
-  }
-
-  private static boolean isVoterThatDoesNotServe(NodeConfig node) throws IOException {
-    return Ensemble.known(node).idOf(node.address()).isPresent()
-        && StatusPort.ask(node.address(), Port.VOTER_STATUS, node.secret(), VoterStatus.class)
-            .filter(VoterStatus::serving)
-            .isEmpty();
   }
 
   private void failIfExited(NodeConfig node) throws IOException {

@@ -6,6 +6,7 @@ import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Secret;
 import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.store.Blobs;
 import coref.store.EpochPointer;
@@ -89,6 +90,7 @@ public final class ClusterStorage implements Storage {
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, secret));
     var up = census.answering();
     Map<Address, VoterStatus> voters = asked.join();
+    var trees = TreeDigests.of(voters).map(StorageHealth.Trees::of);
     Optional<Map.Entry<Address, VoterStatus>> leader =
         voters.entrySet().stream()
             .filter(voter -> voter.getValue().leads())
@@ -96,9 +98,11 @@ public final class ClusterStorage implements Storage {
     voters
         .values()
         .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
+    leader.ifPresent(it -> voters.keySet().retainAll(it.getValue().ensemble().voters()));
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
         voters.keySet().stream().map(Address::toString).sorted().toList(),
+        trees.orElse(null),
         Ledgers.await(census.writable()).stream()
             .filter(up::contains)
             .map(Census::nodeOf)

@@ -1,12 +1,16 @@
 package coref.cluster.storage;
 
+import coref.cluster.zookeeper.TreeDigests;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * How safe the cluster's data is, for operators.
  *
  * @param zookeeperLeader the address of its node, or null during an election
  * @param voters the addresses of the nodes whose voters are level with that leader
+ * @param trees what the voters hold, or null before their first few transactions
  * @param bookies those whose bookies answer and take new entries
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down
  * @param refilling those whose bookies have started, and may still lack entries
@@ -14,13 +18,24 @@ import java.util.List;
 public record StorageHealth(
     String zookeeperLeader,
     List<String> voters,
+    Trees trees,
     List<String> bookies,
     long shortOfCopies,
     List<String> refilling) {
 
+  /** {@link TreeDigests}, in hexadecimal, since not every reader of JSON keeps 64 bits. */
+  public record Trees(String zxid, Map<String, String> digests) {
+    static Trees of(TreeDigests trees) {
+      Map<String, String> digests = new TreeMap<>();
+      trees.byVoter().forEach((at, digest) -> digests.put(at.toString(), Long.toHexString(digest)));
+      return new Trees(Long.toHexString(trees.zxid()), digests);
+    }
+  }
+
   /** Also counts shards that lack a serving copy: the next failure would be felt there too. */
   public StorageHealth plusShort(long shards) {
-    return new StorageHealth(zookeeperLeader, voters, bookies, shortOfCopies + shards, refilling);
+    return new StorageHealth(
+        zookeeperLeader, voters, trees, bookies, shortOfCopies + shards, refilling);
   }
 
   public boolean allCopiesThere() {

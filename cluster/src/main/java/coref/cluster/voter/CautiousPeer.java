@@ -12,6 +12,9 @@ import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -41,6 +44,11 @@ final class CautiousPeer extends QuorumPeer {
   private final long startedNanos = System.nanoTime();
   private volatile boolean caughtUp;
 
+  /** Null until the witnesses {@linkplain Witnesses#makeRollCall make one}. */
+  private volatile Witnesses rollCall;
+
+  private long rollCallNanos;
+
   /** As of the last change of leader. Null until the disk has been read. */
   private volatile VoterStatus atLastChange;
 
@@ -59,6 +67,17 @@ final class CautiousPeer extends QuorumPeer {
     }
   }
 
+  @Override
+  public void setZKDatabase(ZKDatabase usual) {
+    super.setZKDatabase(
+        new ZKDatabase(getTxnFactory()) {
+          @Override
+          public DataTree createDataTree() {
+            return new DigestedTree();
+          }
+        });
+  }
+
   Optional<VoterStatus> status() {
     VoterStatus then = atLastChange;
     if (then == null) {
@@ -71,8 +90,18 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private VoterStatus status(long term, long zxid, long leader) {
+    DigestedTree tree = (DigestedTree) getZkDb().getDataTree();
+    boolean level = getZabState() == ZabState.BROADCAST;
     return new VoterStatus(
-        getMyId(), ensemble(), term, zxid, leader, caughtUp, getZabState() == ZabState.BROADCAST);
+        getMyId(),
+        ensemble(),
+        term,
+        zxid,
+        leader,
+        caughtUp,
+        rollCall != null,
+        level && (leader == getMyId() || tree.isTheLeaders()),
+        level ? tree.digests() : new TreeMap<>());
   }
 
   Ensemble ensemble() {
@@ -141,12 +170,19 @@ final class CautiousPeer extends QuorumPeer {
     int reported = -1;
     while (true) {
       Witnesses heard = witnesses(newestEnsemble(), NOBODY);
-      if (heard.enough(waitedLong()) && heard.ofOneMind()) {
+      if (rollCall == null && heard.makeRollCall()) {
+        rollCall = heard;
+        rollCallNanos = System.nanoTime();
+      }
+      if (rollCall == null
+          ? heard.enough(waitedLong(startedNanos)) && heard.ofOneMind()
+          : heard.readyAfterRollCall() || waitedLong(rollCallNanos)) {
         return;
       }
       if (heard.others().size() != reported) {
         reported = heard.others().size();
-        LOG.info("Waiting to vote: {} of {} other voters answer", reported, ensemble().size() - 1);
+        LOG.info(
+            "Waiting to vote: {} of {} other voters answer", reported, reported + heard.absent());
       }
       Thread.sleep(ASK_AGAIN_MILLIS);
     }
@@ -161,11 +197,14 @@ final class CautiousPeer extends QuorumPeer {
             ? status()
             : Optional.ofNullable(ensemble.byId().get(leaderId))
                 .flatMap(at -> StatusPort.ask(at, Port.VOTER_STATUS, secret, VoterStatus.class));
-    return witnesses.enough(waitedLong())
-        && leader
-            .filter(witnesses::noneAheadOf)
-            .filter(it -> node.address().equals(it.ensemble().byId().get(getMyId())))
-            .isPresent();
+    return leader
+        .filter(witnesses::noneAheadOf)
+        .filter(
+            it ->
+                witnesses.enough(waitedLong(startedNanos))
+                    || (rollCall != null && rollCall.noneAheadOf(it)))
+        .filter(it -> node.address().equals(it.ensemble().all().get(getMyId())))
+        .isPresent();
   }
 
   private Witnesses witnesses(Ensemble ensemble, long leader) {
@@ -182,8 +221,8 @@ final class CautiousPeer extends QuorumPeer {
     }
   }
 
-  private boolean waitedLong() {
-    return System.nanoTime() - startedNanos > PATIENCE_NANOS;
+  private static boolean waitedLong(long sinceNanos) {
+    return System.nanoTime() - sinceNanos > PATIENCE_NANOS;
   }
 
   private long term() {

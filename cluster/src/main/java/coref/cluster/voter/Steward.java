@@ -1,5 +1,6 @@
 package coref.cluster.voter;
 
+import com.google.common.collect.Sets;
 import coref.cluster.node.Absences;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
@@ -11,11 +12,15 @@ import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.zookeeper.admin.ZooKeeperAdmin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +32,13 @@ import org.slf4j.LoggerFactory;
 final class Steward {
   private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
 
+  /** How long a newcomer may take to start and to copy the tree, before another is tried. */
+  private static final Duration JOINING = Duration.ofMinutes(1);
+
   private final NodeConfig node;
   private final CautiousPeer peer;
   private final Absences<Address> silentVoters;
+  private final Absences<Address> silentNewcomers = new Absences<>(JOINING);
   private final Absences<Member> downMembers;
 
   private Membership membership;
@@ -45,6 +54,7 @@ final class Steward {
     try {
       if (peer.status().filter(VoterStatus::leads).isEmpty()) {
         silentVoters.forget();
+        silentNewcomers.forget();
         downMembers.forget();
         return;
       }
@@ -71,10 +81,18 @@ final class Steward {
     Ensemble now = peer.ensemble();
     Map<Address, VoterStatus> heard = VoterStatus.askAll(now, node.secret());
     heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
-    List<Address> silent = now.voters().stream().filter(v -> !heard.containsKey(v)).toList();
-    Ensemble next = next(now, members, Set.copyOf(silent), silentVoters.tooLong(silent));
+    Set<Address> lost = new HashSet<>();
+    lost.addAll(silentVoters.tooLong(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));
+    lost.addAll(
+        silentNewcomers.tooLong(
+            Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
+    Ensemble next = next(now, members, heard.keySet(), lost);
     if (!next.equals(now)) {
-      LOG.info("Changing the voters from {} to {}", now.byId(), next.byId());
+      LOG.info(
+          "Changing the voters from {} to {}, with {} joining",
+          now.byId(),
+          next.byId(),
+          next.joining());
       ZooKeepers.call(() -> reconfigure(now, next));
     }
   }
@@ -87,32 +105,45 @@ final class Steward {
   }
 
   /**
-   * At most one voter out and one in. A newcomer starts with an empty disk, so the voters that stay
-   * must be a quorum without it.
+   * One step at a time. A newcomer joins without a vote, and gets one when it is level with the
+   * leader: with a vote before that, it would be as good as a second failure.
    */
-  static Ensemble next(Ensemble now, Members members, Set<Address> silent, Set<Address> lost) {
+  static Ensemble next(Ensemble now, Members members, Set<Address> serving, Set<Address> lost) {
     List<Address> available = members.available().stream().map(Member::address).toList();
     List<Address> spares = new ArrayList<>(available);
     spares.removeAll(now.voters());
-    // At random, so that a spare whose voter cannot start is not chosen again and again.
-    Collections.shuffle(spares);
-    List<Address> leaving = new ArrayList<>(lost);
-    members.all().stream()
-        .filter(member -> member.draining() && now.voters().contains(member.address()))
-        .forEach(member -> leaving.add(member.address()));
+    Optional<Address> leaving = leaving(now, members, lost);
+    boolean vacancy = leaving.isPresent() || now.size() < Ensemble.VOTERS;
 
-    Ensemble next = now;
-    if (!spares.isEmpty() && (!leaving.isEmpty() || now.size() < Ensemble.VOTERS)) {
-      next = now.with(spares.get(0));
+    Optional<Address> newcomer = now.joining().values().stream().findAny();
+    if (newcomer.isPresent()) {
+      if (!vacancy || !spares.contains(newcomer.get()) || lost.contains(newcomer.get())) {
+        return now.without(newcomer.get());
+      }
+      Ensemble promoted = leaving.map(now::without).orElse(now).promoted();
+      return serving.contains(newcomer.get()) ? ifSafe(now, promoted, serving) : now;
     }
-    if (!leaving.isEmpty()
-        && next.size() > NodeConfig.COPIES
-        // Without a spare, a node that is up would only be chosen again.
-        && !(spares.isEmpty() && available.contains(leaving.get(0)))) {
-      next = next.without(leaving.get(0));
+    if (vacancy && !spares.isEmpty()) {
+      // At random, so that a spare whose voter cannot start is not chosen again and again.
+      Collections.shuffle(spares);
+      return now.joinedBy(spares.get(0));
     }
+    // Without a spare, a node that is up would only be chosen again.
+    return leaving
+        .filter(voter -> now.size() > NodeConfig.COPIES && !available.contains(voter))
+        .map(voter -> ifSafe(now, now.without(voter), serving))
+        .orElse(now);
+  }
+
+  private static Optional<Address> leaving(Ensemble now, Members members, Set<Address> lost) {
+    Stream<Address> draining = members.all().stream().filter(Member::draining).map(Member::address);
+    return Stream.concat(lost.stream(), draining).filter(now.voters()::contains).findFirst();
+  }
+
+  /** Only those that vote already can confirm a change, so they must be a quorum after it too. */
+  private static Ensemble ifSafe(Ensemble now, Ensemble next, Set<Address> serving) {
     long staying =
-        next.voters().stream().filter(v -> now.voters().contains(v) && !silent.contains(v)).count();
+        next.voters().stream().filter(now.voters()::contains).filter(serving::contains).count();
     return staying >= next.quorum() ? next : now;
   }
 }

@@ -18,6 +18,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 /** A voter's files: {@code voter/ID/} in the node's folder. */
 final class VoterFolder {
   private static final int SNAPSHOTS_KEPT = 3;
+  private static final String DATA = "version-2";
 
   /** A silent leader is given up after 3 s (syncLimit). */
   private static final String SETTINGS =
@@ -89,7 +90,7 @@ final class VoterFolder {
   /** ZooKeeper does not sync most snapshots, yet refuses to start without one. */
   void sync() {
     try {
-      Path data = dir.resolve("version-2");
+      Path data = dir.resolve(DATA);
       try (Stream<Path> files = Files.list(data)) {
         for (Path file : files.toList()) {
           syncIfThere(file);
@@ -115,6 +116,16 @@ final class VoterFolder {
   void purge() throws IOException {
     sync();
     PurgeTxnLog.purge(dir.toFile(), dir.toFile(), SNAPSHOTS_KEPT);
+  }
+
+  Path differedPath() {
+    return dir.resolve("differed");
+  }
+
+  /** In one step, so that the next start finds all of the voter's data or none. */
+  void setAside() throws IOException {
+    DurableFiles.deleteTree(differedPath());
+    Files.move(dir.resolve(DATA), differedPath());
   }
 
   void delete() throws IOException {

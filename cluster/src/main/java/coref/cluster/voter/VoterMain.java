@@ -99,9 +99,11 @@ public final class VoterMain {
 
   private void run(Ensemble known) throws Exception {
     ScheduledExecutorService chores =
-        Executors.newScheduledThreadPool(2, ThreadUtils.newGenericThreadFactory("chores"));
+        Executors.newScheduledThreadPool(3, ThreadUtils.newGenericThreadFactory("chores"));
     Steward steward = new Steward(node, peer);
-    var stewardship = chores.scheduleWithFixedDelay(steward::step, 2, 2, SECONDS);
+    var stewardship = chores.scheduleWithFixedDelay(steward::step, 1, 1, SECONDS);
+    var comparing =
+        chores.scheduleWithFixedDelay(new TreeCheck(node, peer, folder)::step, 2, 2, SECONDS);
     var idCheck = chores.scheduleWithFixedDelay(this::exitIfRenumbered, 2, 2, SECONDS);
     var purging = chores.scheduleWithFixedDelay(this::purge, 60, 60, SECONDS);
     var logging = chores.scheduleWithFixedDelay(this::logLoad, 10, 10, SECONDS);
@@ -122,7 +124,8 @@ public final class VoterMain {
       startAfreshIfSafe(known);
       throw e;
     } finally {
-      List.of(stewardship, idCheck, purging, logging).forEach(chore -> chore.cancel(true));
+      List.of(stewardship, comparing, idCheck, purging, logging)
+          .forEach(chore -> chore.cancel(true));
     }
   }
 
@@ -130,7 +133,7 @@ public final class VoterMain {
   private void startAfreshIfSafe(Ensemble known) throws IOException {
     long running =
         VoterStatus.askAll(known, node.secret()).values().stream()
-            .filter(VoterStatus::serving)
+            .filter(voter -> voter.serving() && known.byId().containsKey(voter.id()))
             .count();
     if (peer.status().isEmpty() && running >= known.quorum()) {
       log.error("Cannot load this voter's files. Deleting them, to copy the leader's");

@@ -15,14 +15,15 @@ import java.util.List;
  * {@code size - quorum + 1} of the others include one of those. A leader that is behind none of
  * them therefore has the write, whether or not this voter still does.
  */
-record Witnesses(Ensemble ensemble, List<VoterStatus> others) {
+record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others) {
 
   /** One that follows another leader is left out: it may hold more than it tells. */
   static Witnesses of(Ensemble ensemble, long self, long leader, Collection<VoterStatus> heard) {
     return new Witnesses(
         ensemble,
+        self,
         heard.stream()
-            .filter(voter -> voter.id() != self)
+            .filter(voter -> voter.id() != self && ensemble.byId().containsKey(voter.id()))
             .filter(
                 voter ->
                     leader == VoterStatus.NOBODY
@@ -41,7 +42,7 @@ record Witnesses(Ensemble ensemble, List<VoterStatus> others) {
   boolean enough(boolean waitedLong) {
     int needed = needed();
     return others.stream().filter(VoterStatus::caughtUp).count() >= needed
-        || others.size() == ensemble.size() - 1
+        || absent() == 0
         || (waitedLong && others.stream().filter(voter -> voter.term() > 0).count() >= needed);
   }
 
@@ -52,6 +53,27 @@ record Witnesses(Ensemble ensemble, List<VoterStatus> others) {
   boolean ofOneMind() {
     return others.stream().collect(groupingBy(VoterStatus::leader, counting())).values().stream()
         .anyMatch(voters -> voters >= needed());
+  }
+
+  int absent() {
+    return ensemble.size() - others.size() - (ensemble.byId().containsKey(self) ? 1 : 0);
+  }
+
+  /**
+   * Whether all are here and none has a leader. No write is under way then, so what they tell
+   * covers all that this voter ever acknowledged, and stays true when one of them is lost.
+   */
+  boolean makeRollCall() {
+    return absent() == 0 && others.stream().allMatch(it -> it.leader() == VoterStatus.NOBODY);
+  }
+
+  /**
+   * Whether an election now would leave no voter in need of all the others. A cluster that began to
+   * serve earlier could be stalled by the loss of one node.
+   */
+  boolean readyAfterRollCall() {
+    return others.stream().anyMatch(VoterStatus::caughtUp)
+        || (absent() == 0 && others.stream().allMatch(VoterStatus::heardAll));
   }
 
   private int needed() {

@@ -1,5 +1,6 @@
 package coref.cluster.zookeeper;
 
+import com.google.common.collect.Maps;
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
@@ -19,8 +20,11 @@ import java.util.regex.Pattern;
  * ZooKeeper's voters, by their ids.
  *
  * @param version grows with each change; 0 for the founders
+ * @param joining those that copy the leader's tree, and have no vote until they are level with it.
+ *     ZooKeeper calls them observers
  */
-public record Ensemble(long version, SortedMap<Long, Address> byId) {
+public record Ensemble(
+    long version, SortedMap<Long, Address> byId, SortedMap<Long, Address> joining) {
   /** With five, every write is on three disks. */
   public static final int VOTERS = 5;
 
@@ -29,11 +33,12 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
 
   private static final String FILE = "voters";
   private static final Pattern SERVER =
-      Pattern.compile("server\\.(\\d+)=([^:]+):(\\d+):\\d+:participant");
+      Pattern.compile("server\\.(\\d+)=([^:]+):(\\d+):\\d+:(participant|observer)");
   private static final Pattern VERSION = Pattern.compile("version=(\\p{XDigit}+)");
 
   public Ensemble {
     byId = Collections.unmodifiableSortedMap(new TreeMap<>(byId));
+    joining = Collections.unmodifiableSortedMap(new TreeMap<>(joining));
   }
 
   /** The first five seeds, whatever the order in which each node was given them. */
@@ -43,7 +48,7 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
         .sorted(Comparator.comparing(Address::host).thenComparing(Address::basePort))
         .limit(VOTERS)
         .forEachOrdered(seed -> voters.put(voters.size() + 1L, seed));
-    return new Ensemble(0, voters);
+    return new Ensemble(0, voters, new TreeMap<>());
   }
 
   /** The newest that this node's supervisor has heard of. */
@@ -61,25 +66,28 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
   /** Reads ZooKeeper's dynamic configuration. */
   public static Ensemble parse(String config) {
     SortedMap<Long, Address> voters = new TreeMap<>();
+    SortedMap<Long, Address> joining = new TreeMap<>();
     for (Matcher server = SERVER.matcher(config); server.find(); ) {
       int basePort = Integer.parseInt(server.group(3)) - Port.VOTER_QUORUM.ordinal();
-      voters.put(Long.parseLong(server.group(1)), new Address(server.group(2), basePort));
+      (server.group(4).equals("observer") ? joining : voters)
+          .put(Long.parseLong(server.group(1)), new Address(server.group(2), basePort));
     }
     Matcher version = VERSION.matcher(config);
-    return new Ensemble(version.find() ? Long.parseLong(version.group(1), 16) : 0, voters);
+    return new Ensemble(version.find() ? Long.parseLong(version.group(1), 16) : 0, voters, joining);
   }
 
   /** The lines of ZooKeeper's dynamic configuration. */
   public List<String> servers() {
-    return byId.entrySet().stream().map(voter -> server(voter.getKey(), voter.getValue())).toList();
+    return all().entrySet().stream().map(it -> server(it.getKey(), it.getValue())).toList();
   }
 
-  private static String server(long id, Address node) {
-    return "server.%d=%s:%d:participant;%s"
+  private String server(long id, Address node) {
+    return "server.%d=%s:%d:%s;%s"
         .formatted(
             id,
             node.hostAndPort(Port.VOTER_QUORUM),
             node.port(Port.VOTER_ELECTION),
+            joining.containsKey(id) ? "observer" : "participant",
             node.hostAndPort(Port.VOTER_CLIENT));
   }
 
@@ -87,8 +95,15 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
     return List.copyOf(byId.values());
   }
 
+  /** The voters and those that are joining them: whoever runs a ZooKeeper server. */
+  public SortedMap<Long, Address> all() {
+    SortedMap<Long, Address> all = new TreeMap<>(byId);
+    all.putAll(joining);
+    return all;
+  }
+
   public Optional<Long> idOf(Address node) {
-    return byId.entrySet().stream()
+    return all().entrySet().stream()
         .filter(voter -> voter.getValue().equals(node))
         .map(Map.Entry::getKey)
         .findAny();
@@ -105,20 +120,26 @@ public record Ensemble(long version, SortedMap<Long, Address> byId) {
   /**
    * The id comes from the address: a voter that was replaced may still be running under its own.
    */
-  public Ensemble with(Address node) {
+  public Ensemble joinedBy(Address node) {
     long hash = node.toString().hashCode();
     long id;
     do {
       id = VOTERS + 1 + Math.floorMod(hash++, MAX_ID - VOTERS);
-    } while (byId.containsKey(id));
-    SortedMap<Long, Address> voters = new TreeMap<>(byId);
-    voters.put(id, node);
-    return new Ensemble(version, voters);
+    } while (all().containsKey(id));
+    SortedMap<Long, Address> newcomers = new TreeMap<>(joining);
+    newcomers.put(id, node);
+    return new Ensemble(version, byId, newcomers);
+  }
+
+  /** With a vote for those that were joining. */
+  public Ensemble promoted() {
+    return new Ensemble(version, all(), new TreeMap<>());
   }
 
   public Ensemble without(Address node) {
-    SortedMap<Long, Address> voters = new TreeMap<>(byId);
-    voters.values().remove(node);
-    return new Ensemble(version, voters);
+    return new Ensemble(
+        version,
+        Maps.filterValues(byId, it -> !it.equals(node)),
+        Maps.filterValues(joining, it -> !it.equals(node)));
   }
 }

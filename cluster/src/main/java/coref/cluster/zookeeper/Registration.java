@@ -114,7 +114,7 @@ public final class Registration implements AutoCloseable {
       if (heard.version() > ensemble.version()) {
         heard.save(node);
         ensemble = heard;
-        LOG.info("The voters are {}", heard.byId());
+        LOG.info("The voters are {}, with {} joining", heard.byId(), heard.joining());
       } else if (ensemble.version() > 0) {
         ensemble.save(node); // Writes only if the file has been damaged.
       }

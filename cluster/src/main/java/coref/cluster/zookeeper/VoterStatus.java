@@ -6,6 +6,7 @@ import coref.cluster.node.Secret;
 import coref.cluster.node.StatusPort;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.SortedMap;
 
 /**
  * What a voter tells on its {@link StatusPort}.
@@ -15,7 +16,9 @@ import java.util.Map;
  * @param leader the id of the voter that it follows, its own if it leads, or {@link #NOBODY}
  * @param caughtUp whether it has been level with a leader since its process started. If not, its
  *     disk may be an old copy
- * @param serving whether it is level with its leader now, in a quorum
+ * @param heardAll whether it has heard every other voter at a time when none had a leader
+ * @param serving whether it is level with its leader now, in a quorum, and has the leader's tree
+ * @param digests of its tree, after some of the latest transactions
  */
 public record VoterStatus(
     long id,
@@ -24,18 +27,20 @@ public record VoterStatus(
     long zxid,
     long leader,
     boolean caughtUp,
-    boolean serving) {
+    boolean heardAll,
+    boolean serving,
+    SortedMap<Long, Long> digests) {
   public static final long NOBODY = -1;
 
   /** The order in which ZooKeeper prefers leaders. */
   public static final Comparator<VoterStatus> BY_HISTORY =
       Comparator.comparingLong(VoterStatus::term).thenComparingLong(VoterStatus::zxid);
 
-  /** The voters that answer, under the ids that the ensemble gives them. */
+  /** Those that answer, joining ones too, under the ids that the ensemble gives them. */
   public static Map<Address, VoterStatus> askAll(Ensemble ensemble, Secret secret) {
     Map<Address, VoterStatus> answers =
-        StatusPort.askAll(ensemble.voters(), Port.VOTER_STATUS, secret, VoterStatus.class);
-    answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.byId().get(a.getValue().id())));
+        StatusPort.askAll(ensemble.all().values(), Port.VOTER_STATUS, secret, VoterStatus.class);
+    answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.all().get(a.getValue().id())));
     return answers;
   }
 

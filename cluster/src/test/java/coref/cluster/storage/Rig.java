@@ -26,7 +26,7 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** A cluster of real processes that only stores: supervisors, voters and bookies. */
 final class Rig implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofMinutes(4);
+  static final Duration PATIENCE = Duration.ofMinutes(4);
   private static final List<String> MAIN = List.of(Rig.class.getName());
   private static final String LEADER = "/test/leader";
 
@@ -47,11 +47,15 @@ final class Rig implements AutoCloseable {
 
   /** Starts so many nodes, and waits for their bookies. */
   void up(int nodes) throws Exception {
-    cluster.plan(
-        new LocalCluster.Plan(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()));
+    plan(nodes);
     cluster.start(MAIN);
     cluster.await(node -> true, PATIENCE);
     awaitBookies(cluster.nodes());
+  }
+
+  void plan(int nodes) throws IOException {
+    cluster.plan(
+        new LocalCluster.Plan(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()));
   }
 
   void awaitVoters(int serving) throws Exception {
@@ -157,9 +161,13 @@ final class Rig implements AutoCloseable {
     for (NodeConfig node : cluster.nodes()) {
       cluster.kill(node);
     }
-    // Each waits a moment for a server that is gone.
+    closeAll(opened);
+  }
+
+  /** At once, since each waits a moment for a server that is gone. */
+  static void closeAll(List<? extends AutoCloseable> clients) throws InterruptedException {
     List<Thread> closers = new ArrayList<>();
-    for (AutoCloseable client : opened) {
+    for (AutoCloseable client : clients) {
       closers.add(
           new Thread(
               new FutureTask<>(

@@ -12,12 +12,14 @@ import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
 import coref.cluster.zookeeper.Ensemble;
 import coref.store.Cut;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import coref.store.Storage;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -101,7 +103,7 @@ class StorageFaultsTest {
       IngestLog.Appender appender = client.log().appender();
       write(client, appender);
       rig.up(6);
-      rig.awaitVoters(5);
+
       ClusterStorage survivor = rig.storage(5);
 
       // All three first copies go, and with them every seed and founding voter.
@@ -126,6 +128,26 @@ class StorageFaultsTest {
     }
   }
 
+  /** The new node's voter cannot start until a founder is lost: its port is taken. */
+  @Test
+  void aNodeCanBeLostBeforeANewVoterHasCaughtUp() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      rig.plan(4);
+      ClusterStorage storage = rig.storage(1);
+      try (ServerSocket taken = new ServerSocket()) {
+        taken.bind(rig.node(3).address().socket(Port.VOTER_STATUS));
+        rig.start(3);
+        Address added = rig.node(3).address();
+        Rig.await("its choice", () -> Ensemble.known(rig.node(1)).idOf(added).isPresent());
+        rig.awaitBookies(rig.cluster.nodes());
+        rig.kill(0);
+        write(storage, storage.log().appender());
+      }
+      assertAllThere(storage);
+    }
+  }
+
   @Test
   void ingestGoesOnPastASilentBookieAndADrainedNodeCanGo() throws Exception {
     try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
@@ -134,7 +156,6 @@ class StorageFaultsTest {
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
       rig.up(4);
-      rig.awaitVoters(4);
 
       long bookie = rig.pid(1, "bookie");
       Rig.signal("STOP", bookie);

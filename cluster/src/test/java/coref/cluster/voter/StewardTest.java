@@ -6,12 +6,14 @@ import coref.cluster.node.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Each letter is a node. */
+/** Each letter is a node. One after a plus is joining the voters. */
 class StewardTest {
   private static List<Address> nodes(String letters) {
     return letters.chars().mapToObj(c -> new Address(Character.toString(c), 100)).toList();
@@ -23,28 +25,49 @@ class StewardTest {
         nodes(up).stream()
             .map(node -> new Member(node.host(), node, true, draining.contains(node.host())))
             .toList();
-    return Steward.next(
-            Ensemble.founders(nodes(voters)),
-            new Members(members, nodes(voters)),
-            Set.copyOf(nodes(silent)),
-            Set.copyOf(nodes(lost)))
-        .voters()
-        .stream()
-        .map(Address::host)
-        .collect(Collectors.joining());
+    String[] parts = voters.split("\\+", -1);
+    Ensemble now = Ensemble.founders(nodes(parts[0]));
+    if (parts.length > 1) {
+      now = now.joinedBy(nodes(parts[1]).get(0));
+    }
+    Set<Address> serving = new HashSet<>(now.all().values());
+    serving.removeAll(nodes(silent));
+    Ensemble next =
+        Steward.next(now, new Members(members, now.voters()), serving, Set.copyOf(nodes(lost)));
+    assertThat(Ensemble.parse(String.join("\n", next.servers()))).isEqualTo(next);
+    return letters(next.byId()) + (next.joining().isEmpty() ? "" : "+" + letters(next.joining()));
+  }
+
+  private static String letters(Map<Long, Address> nodes) {
+    return nodes.values().stream().map(Address::host).collect(Collectors.joining());
   }
 
   @Test
   void votersAreAddedUpToFive() {
-    assertThat(next("abc", "abcd", "", "", "")).isEqualTo("abcd");
+    assertThat(next("abc", "abcd", "", "", "")).isEqualTo("abc+d");
+    assertThat(next("abc+d", "abcd", "", "", "")).isEqualTo("abcd");
     assertThat(next("abcde", "abcdef", "", "", "")).isEqualTo("abcde");
   }
 
   @Test
   void aLostOrDrainingVoterIsReplacedAndASilentOneIsNotYet() {
-    assertThat(next("abcde", "bcdef", "", "a", "a")).isEqualTo("bcdef");
-    assertThat(next("abcde", "abcdef", "a", "", "")).isEqualTo("bcdef");
+    assertThat(next("abcde", "bcdef", "", "a", "a")).isEqualTo("abcde+f");
+    assertThat(next("abcde+f", "bcdef", "", "a", "a")).isEqualTo("bcdef");
+    assertThat(next("abcde", "abcdef", "a", "", "")).isEqualTo("abcde+f");
+    assertThat(next("abcde+f", "abcdef", "a", "", "")).isEqualTo("bcdef");
     assertThat(next("abcde", "bcdef", "", "a", "")).isEqualTo("abcde");
+  }
+
+  @Test
+  void aNewcomerGetsNoVoteBeforeItServes() {
+    assertThat(next("abc+d", "abcde", "", "d", "")).isEqualTo("abc+d");
+  }
+
+  @Test
+  void aNewcomerThatIsDownOrStuckOrNoLongerNeededIsDropped() {
+    assertThat(next("abc+d", "abc", "", "d", "")).isEqualTo("abc");
+    assertThat(next("abc+d", "abcd", "", "d", "d")).isEqualTo("abc");
+    assertThat(next("abcde+f", "abcdef", "", "", "")).isEqualTo("abcde");
   }
 
   @Test
@@ -55,7 +78,7 @@ class StewardTest {
 
   @Test
   void noChangeLeavesAQuorumThatNeedsTheNewcomer() {
-    assertThat(next("abc", "bcd", "", "a", "")).isEqualTo("abc");
-    assertThat(next("abcde", "abcf", "a", "de", "")).isEqualTo("abcde");
+    assertThat(next("abc+d", "bcd", "", "a", "")).isEqualTo("abc+d");
+    assertThat(next("abcde+f", "abcf", "a", "de", "")).isEqualTo("abcde+f");
   }
 }

@@ -7,6 +7,7 @@ import coref.cluster.node.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,16 +16,25 @@ class WitnessesTest {
   private static final Ensemble FIVE =
       Ensemble.founders(IntStream.range(0, 5).mapToObj(i -> new Address("h" + i, 100)).toList());
 
+  private static VoterStatus voter(long id, long term, long zxid, long leader, boolean caughtUp) {
+    return new VoterStatus(
+        id, FIVE, term, zxid, leader, caughtUp, false, caughtUp, new TreeMap<>());
+  }
+
+  private static VoterStatus afterRollCall(long id) {
+    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, true, false, new TreeMap<>());
+  }
+
   private static VoterStatus running(long id) {
-    return new VoterStatus(id, FIVE, 3, 30, 5, true, true);
+    return voter(id, 3, 30, 5, true);
   }
 
   private static VoterStatus restarted(long id) {
-    return new VoterStatus(id, FIVE, 3, 30, NOBODY, false, false);
+    return voter(id, 3, 30, NOBODY, false);
   }
 
   private static VoterStatus empty(long id) {
-    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, false);
+    return voter(id, 0, 0, NOBODY, false);
   }
 
   private static Witnesses heard(VoterStatus... voters) {
@@ -52,8 +62,29 @@ class WitnessesTest {
   }
 
   @Test
+  void aRollCallNeedsAllAndNoLeader() {
+    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).makeRollCall()).isTrue();
+    assertThat(heard(restarted(3), restarted(4), restarted(5)).makeRollCall()).isFalse();
+    assertThat(heard(empty(2), empty(3), empty(4), running(5)).makeRollCall()).isFalse();
+  }
+
+  @Test
+  void foundersVoteOnlyOnceEachHasHeardAll() {
+    VoterStatus[] three = {afterRollCall(3), afterRollCall(4), afterRollCall(5)};
+    assertThat(heard(three).readyAfterRollCall()).isFalse();
+    assertThat(heard(empty(2), three[0], three[1], three[2]).readyAfterRollCall()).isFalse();
+    assertThat(heard(afterRollCall(2), three[0], three[1], three[2]).readyAfterRollCall()).isTrue();
+    assertThat(heard(running(5)).readyAfterRollCall()).isTrue();
+  }
+
+  @Test
+  void aNewcomerWithoutAVoteIsNoWitness() {
+    assertThat(heard(running(4), running(5), running(77)).enough(true)).isFalse();
+  }
+
+  @Test
   void aFollowerOfAnotherLeaderIsNoWitness() {
-    VoterStatus elsewhere = new VoterStatus(3, FIVE, 3, 30, 2, true, true);
+    VoterStatus elsewhere = voter(3, 3, 30, 2, true);
     assertThat(heard(elsewhere, running(4), running(5)).enough(true)).isFalse();
   }
 
@@ -65,7 +96,7 @@ class WitnessesTest {
 
   @Test
   void aLeaderBehindAnyWitnessIsNotVouchedFor() {
-    VoterStatus laterWrite = new VoterStatus(2, FIVE, 3, 31, NOBODY, false, false);
+    VoterStatus laterWrite = voter(2, 3, 31, NOBODY, false);
     assertThat(heard(laterWrite, restarted(3)).noneAheadOf(restarted(5))).isFalse();
     assertThat(heard(empty(2), restarted(3)).noneAheadOf(restarted(5))).isTrue();
   }

@@ -1,0 +1,43 @@
+package coref.cluster.zookeeper;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import coref.cluster.node.Address;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The digests of the voters' trees after one and the same transaction. They should be equal. */
+public record TreeDigests(long zxid, Map<Address, Long> byVoter) {
+  /** After the latest of the transactions that most of them can tell of. */
+  public static Optional<TreeDigests> of(Map<Address, VoterStatus> voters) {
+    return voters.values().stream()
+        .flatMap(voter -> voter.digests().keySet().stream())
+        .collect(groupingBy(zxid -> zxid, counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.<Long, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+        .map(most -> after(most.getKey(), voters));
+  }
+
+  private static TreeDigests after(long zxid, Map<Address, VoterStatus> voters) {
+    Map<Address, Long> digests = new HashMap<>();
+    voters.forEach(
+        (address, voter) -> digests.compute(address, (key, none) -> voter.digests().get(zxid)));
+    return new TreeDigests(zxid, digests);
+  }
+
+  /** Whether a quorum of the voters agree on a tree, and this node has another. */
+  public boolean outvote(Address node, Ensemble ensemble) {
+    Long own = byVoter.get(node);
+    return own != null
+        && ensemble.voters().stream()
+            .map(byVoter::get)
+            .filter(digest -> digest != null && !digest.equals(own))
+            .collect(groupingBy(digest -> digest, counting()))
+            .values()
+            .stream()
+            .anyMatch(voters -> voters >= ensemble.quorum());
+  }
+}

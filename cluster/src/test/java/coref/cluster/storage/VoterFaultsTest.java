@@ -1,0 +1,202 @@
+package coref.cluster.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.bookkeeper.LedgerFolders;
+import coref.cluster.node.DurableFiles;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three voters keep one tree, whatever happens to one of them. A failure leaves their logs. */
+@EnabledOnOs(OS.LINUX)
+class VoterFaultsTest {
+  /** A leader keeps 500 in memory, for followers that are a little behind. */
+  private static final int MANY_TRANSACTIONS = 600;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void aFounderCanBeLostBeforeAnotherHasCaughtUp() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      voters.awaitAny(voter -> voter.leader() != VoterStatus.NOBODY);
+      voters.pause(1);
+      voters.awaitServing(2, 3);
+      voters.kill(3);
+      voters.resume(1);
+
+      voters.awaitServing(1, 2);
+      create(voters.session(1), "/written", 0);
+    }
+  }
+
+  /** Voter 3 catches up by a snapshot, and so never logs a znode. Then it leads an old voter 1. */
+  @Test
+  void aLeaderDoesNotPassOnTheGapInItsLog() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      ZooKeeper session = voters.session(2);
+      create(session, "/first", 0);
+      awaitLoggedByAll(voters, session);
+      voters.kill(1);
+      Path old = dir.resolve("old");
+      new ProcessBuilder("cp", "-a", folder(voters, 1).toString(), old.toString())
+          .start()
+          .waitFor();
+      voters.start(1);
+      voters.awaitServing(1, 2, 3);
+
+      voters.kill(3);
+      // ZooKeeper would send a log only if it is much smaller than the snapshot.
+      for (int i = 0; i < 50; i++) {
+        create(session, "/missed" + i, 1_000_000);
+      }
+      transact(session, MANY_TRANSACTIONS);
+      voters.start(3);
+      voters.awaitServing(3);
+      transact(session, MANY_TRANSACTIONS);
+      awaitLoggedByAll(voters, session);
+
+      voters.kill(1);
+      voters.kill(2);
+      DurableFiles.deleteTree(folder(voters, 1));
+      Files.move(old, folder(voters, 1));
+      voters.start(1);
+      voters.start(2);
+      assertThat(has(voters.session(1), "/missed0")).isTrue();
+    }
+  }
+
+  @Test
+  void aVoterWithAWrongTreeEndsAndCopiesTheOthersEvenIfItLeads() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      ZooKeeper session = voters.session(2);
+      create(session, "/kept", 0);
+      // Of voters that are level, the one with the highest id is elected.
+      for (int wrong : new int[] {1, 3}) {
+        voters.awaitServing(1, 2, 3);
+        awaitLoggedByAll(voters, session);
+        for (int id = 1; id <= 3; id++) {
+          voters.kill(id);
+        }
+        dropFromDisk(folder(voters, wrong).toFile(), "/kept");
+        for (int id = 1; id <= 3; id++) {
+          voters.start(id);
+        }
+        Rig.await(
+            "voter " + wrong + " to end",
+            () -> {
+              transact(session, 20);
+              return !voters.runs(wrong);
+            });
+        voters.start(wrong);
+        assertThat(has(voters.session(wrong), "/kept")).isTrue();
+        assertThat(Arrays.stream(voters.others(wrong))).allMatch(voters::runs);
+      }
+    }
+  }
+
+  /**
+   * The others may have elected another and made ledgers, which a bookie would take for deleted.
+   */
+  @Test
+  void aLeaderThatHearsNoFollowerListsNoLedgersForABookie() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      voters.awaitServing(1, 2, 3);
+      int leader = voters.awaitAny(VoterStatus::leads);
+      ZooKeeper session = voters.session(leader);
+      create(session, "/ledgers", 0);
+      var listing = new LedgerFolders(new ClientConfiguration(), session, () -> List.of(1L));
+      assertThat(listing.getLedgerRanges(0).hasNext()).isFalse();
+
+      for (int follower : voters.others(leader)) {
+        voters.pause(follower);
+      }
+      assertThatThrownBy(listing.getLedgerRanges(0)::hasNext).isInstanceOf(IOException.class);
+    }
+  }
+
+  private static void create(ZooKeeper session, String znode, int bytes) throws Exception {
+    Rig.retry(
+        () ->
+            ZooKeepers.call(
+                () -> {
+                  try {
+                    return session.create(znode, new byte[bytes], OPEN_ACL_UNSAFE, PERSISTENT);
+                  } catch (KeeperException.NodeExistsException fromTheLastAttempt) {
+                    return znode;
+                  }
+                }));
+  }
+
+  private static boolean has(ZooKeeper session, String znode) throws Exception {
+    return Rig.retry(() -> ZooKeepers.call(() -> session.exists(znode, false) != null));
+  }
+
+  private static void transact(ZooKeeper session, int times) {
+    Stream.generate(() -> HedgedSessions.commit(session, Op.check("/", -1)))
+        .limit(times)
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static void awaitLoggedByAll(Voters voters, ZooKeeper session) throws Exception {
+    voters.awaitServing(1, 2, 3);
+    String marker = "/" + UUID.randomUUID();
+    create(session, marker, 0);
+    for (int id = 1; id <= 3; id++) {
+      Path data = folder(voters, id).resolve("version-2");
+      Rig.await("the log in " + data, () -> anyFileHolds(data, marker));
+    }
+  }
+
+  private static boolean anyFileHolds(Path folder, String text) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Leaves a snapshot that has the right last transaction, and lacks the znode. */
+  private static void dropFromDisk(File folder, String znode) throws Exception {
+    FileTxnSnapLog files = new FileTxnSnapLog(folder, folder);
+    DataTree tree = new DataTree();
+    ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
+    long last = files.restore(tree, sessions, (header, transaction, digest) -> {});
+    tree.deleteNode(znode, last);
+    files.save(tree, sessions, /* syncSnap= */ true);
+    files.close();
+  }
+
+  private static Path folder(Voters voters, int id) {
+    return voters.node(id).path("voter/" + id);
+  }
+}
