@@ -97,6 +97,15 @@ public final class Summary {
     return terms;
   }
 
+  /** The weight of its name, birth date and identifier: how well it can be told from a relative. */
+  public int telling() {
+    double nats = 0;
+    for (Slot slot : slots) {
+      nats += slot == null || slot.leader() == null ? 0 : slot.leader().nats();
+    }
+    return (int) (nats * Model.NAT);
+  }
+
   /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */
   public long dissent() {
     long dissent = 0;

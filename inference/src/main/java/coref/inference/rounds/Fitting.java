@@ -1,7 +1,6 @@
 package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
-import coref.inference.hierarchy.Whole;
 import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
 import coref.inference.sampler.Sampler;
@@ -29,17 +28,17 @@ public final class Fitting {
 
   /** One worker owns every mention. */
   public static int[] partition(Model model, List<Summary> mentions) {
-    List<Whole> singletons = new ArrayList<>(mentions.size());
-    mentions.forEach(mention -> singletons.add(Whole.of(Part.arrival(singletons.size(), mention))));
-    OwnedEntities entities = new OwnedEntities(model, singletons);
+    List<Part> parts = new ArrayList<>(mentions.size());
+    mentions.forEach(mention -> parts.add(Part.arrival(parts.size(), mention)));
+    OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
     Sampler sampler = new Sampler(entities, Tactics.STANDARD, 0, new Effort());
-    sampler.anneal();
+    sampler.place();
     sampler.settle();
     int[] entityOf = new int[mentions.size()];
     int entity = 0;
     for (int[] members : entities.partition()) {
       for (int member : members) {
-        entityOf[member] = entity;
+        entityOf[(int) entities.part(member).handle()] = entity;
       }
       entity++;
     }

@@ -95,9 +95,10 @@ record Gather(Context context, Slice review) implements Stage {
 
   private static void resolve(long home, List<Arrival> arrivals, Owner owner) {
     arrivals.sort(Comparator.comparingLong(Arrival::handle));
-    List<Whole> singletons = new ArrayList<>(arrivals.size());
-    arrivals.forEach(arrival -> singletons.add(Whole.of(arrival.toPart(owner.model()))));
+    List<Part> mentions = new ArrayList<>(arrivals.size());
+    arrivals.forEach(arrival -> mentions.add(arrival.toPart(owner.model())));
+    List<Whole> singletons = Sampler.lineUp(mentions);
     owner.sample(
-        new SuperEntity(home, List.of(), singletons, false, Owner.ALL_KEYS), Sampler::anneal);
+        new SuperEntity(home, List.of(), singletons, false, Owner.ALL_KEYS), Sampler::place);
   }
 }

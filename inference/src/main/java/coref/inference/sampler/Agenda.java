@@ -110,6 +110,15 @@ final class Agenda {
     }
   }
 
+  /**
+   * Takes an entity that was just formed for settled, but for its contradictions and its merges.
+   */
+  void formed(Entity entity) {
+    entity.sizeWhenVisited = entity.summary.size();
+    entity.dissentWhenVisited = 0;
+    add(entity);
+  }
+
   /** Whether the part came to its entity during this search. */
   boolean isUnsure(int part) {
     return unsure[part];

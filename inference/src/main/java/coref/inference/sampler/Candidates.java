@@ -3,6 +3,7 @@ package coref.inference.sampler;
 import coref.inference.sampler.OwnedEntities.Entity;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -46,6 +47,21 @@ final class Candidates {
     return best();
   }
 
+  /** The entities of the parts that come just before this one in its blocks. */
+  List<Entity> before(int part) {
+    begin();
+    int[] blocks = index.blocksOf(part);
+    for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
+      int[] members = index.members(blocks[i]);
+      int place = Arrays.binarySearch(members, part);
+      ballot++;
+      for (int j = 1; j <= Math.min(place, DRAWS); j++) {
+        vote(members[place - j], weight(members));
+      }
+    }
+    return best();
+  }
+
   /** The other entities that this one could merge with, by the blocks of a few of its parts. */
   List<Entity> of(Entity entity) {
     begin();
@@ -83,13 +99,17 @@ final class Candidates {
     for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
       int block = blocks[blocks.length <= MOST_BLOCKS ? i : random.nextInt(blocks.length)];
       int[] members = index.members(block);
-      float weight = 1f / Integer.SIZE * Integer.numberOfLeadingZeros(members.length);
+      float weight = weight(members);
       ballot++;
       boolean all = members.length <= WHOLE_BLOCK;
       for (int j = 0; j < (all ? members.length : DRAWS); j++) {
         vote(members[all ? j : random.nextInt(members.length)], weight);
       }
     }
+  }
+
+  private static float weight(int[] members) {
+    return 1f / Integer.SIZE * Integer.numberOfLeadingZeros(members.length);
   }
 
   private void vote(int part, float weight) {

@@ -51,6 +51,9 @@ record MergesAndSplits(
 
   /** Proposes the best merge of the entity with one of its candidates. */
   boolean proposeBestMerge(Entity entity, Move move) {
+    if (entities.count() == 1) {
+      return false;
+    }
     Entity best = null;
     long most = 0;
     for (Entity other : candidates.of(entity)) {

@@ -64,6 +64,11 @@ public final class OwnedEntities {
     return parts.size();
   }
 
+  /** How many entities. */
+  int count() {
+    return count;
+  }
+
   public Part part(int part) {
     return parts.get(part);
   }

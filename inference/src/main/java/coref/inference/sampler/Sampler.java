@@ -1,15 +1,18 @@
 package coref.inference.sampler;
 
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Whole;
 import coref.inference.sampler.OwnedEntities.Entity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Searches for the best partition of the entities that one worker owns: {@link #anneal} samples at
- * falling temperatures, and {@link #settle} finishes greedily. The result depends only on the
- * entities, the tactics and the seed.
+ * Searches for the best partition of the entities that one worker owns: {@link #place} or {@link
+ * #anneal} samples at falling temperatures, and {@link #settle} finishes greedily. The result
+ * depends only on the entities, the tactics and the seed.
  */
 public final class Sampler {
   /** While annealing, the share of proposals that are of sub-entities, and of merges or splits. */
@@ -27,6 +30,7 @@ public final class Sampler {
   private final Acceptance acceptance;
   private final KeyIndex index;
   private final Agenda agenda;
+  private final Placing placing;
   private final MentionMoves mentions;
   private final SubEntityMoves subEntities;
   private final MergesAndSplits mergesAndSplits;
@@ -48,15 +52,49 @@ public final class Sampler {
     index = new KeyIndex(entities);
     agenda = new Agenda(entities, index);
     Candidates candidates = new Candidates(entities, index, random, tactics.informed());
+    placing = new Placing(entities, candidates, effort);
     mentions = new MentionMoves(entities, candidates, random, effort);
     subEntities = new SubEntityMoves(entities, index, candidates, random, effort);
     mergesAndSplits = new MergesAndSplits(entities, candidates, random, effort);
   }
 
+  /** New mentions, each alone, in the order for {@link #place}: the most telling first. */
+  public static List<Whole> lineUp(List<Part> mentions) {
+    List<Whole> alone = new ArrayList<>(mentions.size());
+    mentions.forEach(mention -> alone.add(Whole.of(mention)));
+    alone.sort((one, other) -> other.summary().telling() - one.summary().telling());
+    return alone;
+  }
+
+  /** Places the mentions that were {@linkplain #lineUp lined up}, and anneals those in doubt. */
+  public void place() {
+    if (!tactics.informed()) {
+      anneal();
+      return;
+    }
+    IntList doubtful = IntArrayList.of(0);
+    for (int part = 1; part < entities.parts(); part++) {
+      if (placing.propose(part, move)) {
+        make();
+      } else {
+        doubtful.add(part);
+      }
+    }
+    // Each entity began with one of those.
+    doubtful.forEach(part -> agenda.formed(entities.entityOf(part)));
+    if (entities.count() > 1) {
+      for (int left = tactics.sweeps(); left > 0; left--) {
+        double temperature = temperature(left);
+        doubtful.forEach(part -> visit(part, temperature));
+      }
+      doubtful.forEach(agenda::arrived);
+    }
+  }
+
   /** Visits every part at each of the falling temperatures, and leaves all of them to settle. */
   public void anneal() {
     for (int left = tactics.sweeps(); left > 0; left--) {
-      sweep(tactics.temperature() * left / tactics.sweeps());
+      sweep(temperature(left));
     }
     reconsiderAll();
   }
@@ -64,9 +102,7 @@ public final class Sampler {
   /** One proposal for each part. Repeated, it visits partitions at exp(score / temperature). */
   public void sweep(double temperature) {
     for (int part = 0; part < entities.parts(); part++) {
-      if (proposeAtRandom(part, temperature)) {
-        decide(temperature);
-      }
+      visit(part, temperature);
     }
   }
 
@@ -112,16 +148,32 @@ public final class Sampler {
     this.observer = observer;
   }
 
+  private double temperature(int sweepsLeft) {
+    return tactics.temperature() * sweepsLeft / tactics.sweeps();
+  }
+
+  private void visit(int part, double temperature) {
+    if (proposeAtRandom(part, temperature)) {
+      decide(temperature);
+    }
+  }
+
   private boolean decide(double temperature) {
     if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)) {
       return false;
     }
     Entity source = entities.entityOf(move.parts.getInt(0));
-    agenda.moved(move, source, entities.move(move.parts, move.target));
+    agenda.moved(move, source, make());
+    return true;
+  }
+
+  /** Makes the move that was proposed, and returns the entity that it led to. */
+  private Entity make() {
+    Entity target = entities.move(move.parts, move.target);
     effort.accept();
     gained += move.delta;
     observer.moved(move, gained);
-    return true;
+    return target;
   }
 
   private boolean proposeAtRandom(int part, double temperature) {

@@ -117,6 +117,28 @@ final class SamplerTest {
   }
 
   @Test
+  void placingNewMentionsScoresAsWellAsAnnealingThemAllForFarLess() {
+    // These are rates, so the people are always the same ones.
+    List<Mention> mentions = new People(1).mentions("m", 600, 60);
+    OwnedEntities annealed = singletons(mentions);
+    Effort annealing = new Effort();
+    Sampler thorough = new Sampler(annealed, Tactics.STANDARD, 0, annealing);
+    thorough.anneal();
+    thorough.settle();
+
+    List<Part> parts = annealed.entities().stream().flatMap(one -> one.parts().stream()).toList();
+    OwnedEntities placed = new OwnedEntities(MODEL, Sampler.lineUp(parts));
+    Effort placing = new Effort();
+    Sampler quick = new Sampler(placed, Tactics.STANDARD, 0, placing);
+    quick.observe((move, gained) -> assertThat(gained).isEqualTo(placed.score()));
+    quick.place();
+    quick.settle();
+
+    assertThat(placed.score()).isGreaterThan(annealed.score() - annealed.score() / 200);
+    assertThat(3 * placing.proposals()).isLessThan(2 * annealing.proposals());
+  }
+
+  @Test
   void workGrowsInProportionToOneEntitysSize() {
     assertThat(workOnOneEntity(16_000)).isLessThan(2 * 16 * workOnOneEntity(1_000));
   }

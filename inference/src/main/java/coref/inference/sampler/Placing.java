@@ -1,0 +1,37 @@
+package coref.inference.sampler;
+
+import coref.inference.sampler.OwnedEntities.Entity;
+import coref.model.Model;
+import coref.model.Summary;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * Finds new mentions their obvious places, one after another, among the entities that those before
+ * them have formed. Most have one good place and no other, and so are never sampled.
+ */
+record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
+  /** A place that wins by less than this may lose once more mentions have come. */
+  private static final long MARGIN = 4L * Model.NAT;
+
+  /** Proposes the place of a part that stands alone, unless it is in doubt. */
+  boolean propose(int part, Move move) {
+    Summary summary = entities.entityOf(part).summary;
+    Entity best = null;
+    long most = 0;
+    long second = 0;
+    for (Entity place : candidates.before(part)) {
+      effort.score(Math.min(summary.size(), place.summary.size()));
+      long gain = place.summary.gainAbove(summary, Math.max(0, most - MARGIN));
+      second = Math.max(second, Math.min(most, gain));
+      if (gain > most) {
+        most = gain;
+        best = place;
+      }
+    }
+    boolean obvious = most - second >= MARGIN;
+    if (obvious) {
+      move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
+    }
+    return obvious;
+  }
+}
