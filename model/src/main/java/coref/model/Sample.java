@@ -117,6 +117,18 @@ public final class Sample {
     return offered[0] + offered[1];
   }
 
+  /** Takes the sample for one of a corpus so many times as large, which is yet to come. */
+  public void extrapolate(int times) {
+    for (int type = 0; type < offered.length; type++) {
+      offered[type] *= times;
+    }
+  }
+
+  /** The mentions of the clans that it holds. Among them, namesakes crowd as in the corpus. */
+  public List<Mention> clans(Mention.Type type) {
+    return List.copyOf(new TreeMap<>(mentions(clans, type)).values());
+  }
+
   /** The fit of one type's weights to this sample. */
   Fit fit(Mention.Type type) {
     Map<Long, Mention> drawn = mentions(uniform, type);

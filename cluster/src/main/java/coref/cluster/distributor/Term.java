@@ -7,6 +7,7 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placer;
 import coref.cluster.spark.SparkDriver;
 import coref.cluster.zookeeper.Membership;
+import coref.inference.rounds.Settings;
 import coref.store.EpochPointer.DeposedException;
 import coref.store.Manifest;
 import coref.store.Storage;
@@ -74,7 +75,11 @@ final class Term {
             site,
             driver,
             this::beforePublishing,
-            new EpochLoop.Settings(retention(node), IDLE_POLL, BURST_WINDOW));
+            new EpochLoop.Settings(
+                retention(node),
+                IDLE_POLL,
+                BURST_WINDOW,
+                Settings.STANDARD.withFullMentions(node.backlogPerShard())));
   }
 
   private static Duration retention(NodeConfig node) {

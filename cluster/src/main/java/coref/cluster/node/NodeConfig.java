@@ -105,6 +105,11 @@ public record NodeConfig(
     return Duration.ofSeconds(lostAfterSeconds);
   }
 
+  /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
+  public long backlogPerShard() {
+    return setting("backlog").map(Long::parseLong).orElse(50_000L);
+  }
+
   public Optional<String> setting(String name) {
     return Optional.ofNullable(settings.get(name));
   }

@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * rescores one slice of the corpus into the other generation's tables, and the last one switches to
  * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
  * tiny, or that this epoch has more than doubled, goes through all of it at once.
+ *
+ * <p>Rescoring is dear, and is avoided twice over. A model that is fitted at the start of a load is
+ * made for a larger corpus. And unless it was asked for, a new model has to win a {@link Trial}.
  */
 final class Refitting {
   /**
@@ -29,6 +32,12 @@ final class Refitting {
   /** With this much, it does not wait for a lull. */
   private static final int GROWTH_WHILE_BUSY = 32;
 
+  /**
+   * How much larger a corpus a model is made for while epochs are full. Entities grow more slowly
+   * than mentions, so it suits a load that ends anywhere from at once to twenty epochs later.
+   */
+  private static final int AHEAD = 3;
+
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
 
@@ -38,13 +47,14 @@ final class Refitting {
   private static final double LULL = 0.01;
 
   private static final int QUIET_EPOCHS = 2;
+  private static final Refit TRYING = new Refit(Phase.TRYING, null, null, 0);
   private static final Refit FITTING = new Refit(Phase.FITTING, null, null, 0);
 
   private final Models models;
   private final Settings settings;
 
   /** Lost with the distributor, whose successor fits again. */
-  private CompletableFuture<Model> fitting;
+  private CompletableFuture<Trial> fitting;
 
   /** The corpus that it sees. */
   private Size surveyed;
@@ -75,6 +85,10 @@ final class Refitting {
     boolean is(Phase phase) {
       return refit != null && refit.phase() == phase;
     }
+
+    boolean isFitting() {
+      return is(Phase.TRYING) || is(Phase.FITTING);
+    }
   }
 
   Refitting(Models models, Settings settings) {
@@ -83,7 +97,7 @@ final class Refitting {
   }
 
   Fitted save(Model model, Size size) {
-    return new Fitted(model.version(), models.save(model), model.corpusSize(), size.companies);
+    return new Fitted(model.version(), models.save(model), size.mentions, size.companies);
   }
 
   /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */
@@ -100,15 +114,17 @@ final class Refitting {
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
   State beforeSearch(
       Workers workers, Resolution previous, State state, Size size, boolean requested) {
+    boolean loading = isLoading(workers, size.mentions - previous.mentions());
     if (state.model == null) {
-      return new State(save(Fitting.fit(Fitting.survey(workers)), size), 0, 0, null);
+      return new State(save(Fitting.fit(survey(workers, loading)), size), 0, 0, null);
     }
     if (!isCheap(previous, size.mentions)
-        || !(requested || isOutgrown(state.model, previous, size))) {
+        || !(requested
+            || (loading ? isBehind(state.model, size) : isOutgrown(state.model, previous, size)))) {
       return state;
     }
     giveUp(workers, state);
-    Fitted model = save(Fitting.fit(Fitting.survey(workers)), size);
+    Fitted model = save(Fitting.fit(survey(workers, loading)), size);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
@@ -121,10 +137,13 @@ final class Refitting {
       state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
     }
     boolean justFitted = !state.model.equals(previous.model());
-    boolean urgent = (requested && !justFitted) || size.hasGrown(GROWTH_WHILE_BUSY, state.model);
     long added = size.mentions - previous.mentions();
-    if (urgent && !state.is(Phase.RESCORING)) {
+    if (requested && !justFitted && !state.is(Phase.RESCORING)) {
       state = state.with(FITTING);
+    } else if (size.hasGrown(GROWTH_WHILE_BUSY, state.model)
+        && !state.is(Phase.RESCORING)
+        && !state.isFitting()) {
+      state = state.with(TRYING);
     } else if (state.is(Phase.DUE)
         || (state.refit == null && isOutgrown(state.model, previous, size))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
@@ -134,8 +153,13 @@ final class Refitting {
       return giveUp(workers, state);
     }
     boolean advancing = room == RefitRoom.ENOUGH;
-    if (advancing && state.is(Phase.FITTING)) {
-      state = fit(workers, state, size, added == 0);
+    if (state.is(Phase.TRYING) && hasFitted(workers, state, size, added)) {
+      state = judge(state);
+    }
+    if (advancing && state.is(Phase.FITTING) && hasFitted(workers, state, size, added)) {
+      long perSlice = settings.sliceMentions() * workers.sharding().shards();
+      Slice first = new Slice(0, Math.toIntExact((size.mentions + perSlice - 1) / perSlice));
+      state = state.with(new Refit(Phase.RESCORING, save(takeTrial().model(), surveyed), first, 0));
     }
     return state.is(Phase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)
@@ -148,6 +172,23 @@ final class Refitting {
       workers.run(new Discard(1 - state.generation));
     }
     return state.with(null);
+  }
+
+  private boolean isLoading(Workers workers, long added) {
+    return settings.isFull(added, workers.sharding().shards());
+  }
+
+  private static Sample survey(Workers workers, boolean loading) {
+    Sample sample = Fitting.survey(workers);
+    sample.extrapolate(loading ? AHEAD : 1);
+    return sample;
+  }
+
+  /**
+   * Whether the model was made for a corpus smaller than this, as before a load's first full epoch.
+   */
+  private boolean isBehind(Fitted model, Size size) {
+    return models.load(model.address()).corpusSize() < size.mentions;
   }
 
   private static boolean isOutgrown(Fitted model, Resolution previous, Size size) {
@@ -163,23 +204,36 @@ final class Refitting {
     if (quiet) {
       lull = (due == null ? lull : due.slice()).next();
     }
-    return lull == null ? FITTING : new Refit(Phase.DUE, null, lull, 0);
+    return lull == null ? TRYING : new Refit(Phase.DUE, null, lull, 0);
   }
 
-  private State fit(Workers workers, State state, Size size, boolean idle) {
+  /** Begins the fit if need be. An epoch that has added nothing can afford to wait for it. */
+  private boolean hasFitted(Workers workers, State state, Size size, long added) {
     if (fitting == null) {
-      Sample sample = Fitting.survey(workers);
+      Model old = models.load(state.model.address());
+      Sample sample = survey(workers, isLoading(workers, added));
       surveyed = size;
-      fitting = CompletableFuture.supplyAsync(() -> Fitting.fit(sample));
+      fitting = CompletableFuture.supplyAsync(() -> Trial.of(old, sample));
     }
-    if (!idle && !fitting.isDone()) {
-      return state;
-    }
-    CompletableFuture<Model> fitted = fitting;
+    return added == 0 || fitting.isDone();
+  }
+
+  /** Forgets the fit even if it has failed, so that the next attempt makes another. */
+  private Trial takeTrial() {
+    CompletableFuture<Trial> fitted = fitting;
     fitting = null;
-    long perSlice = settings.sliceMentions() * workers.sharding().shards();
-    Slice first = new Slice(0, Math.toIntExact((size.mentions + perSlice - 1) / perSlice));
-    return state.with(new Refit(Phase.RESCORING, save(fitted.join(), surveyed), first, 0));
+    return fitted.join();
+  }
+
+  private State judge(State state) {
+    Trial trial = takeTrial();
+    if (trial.isWorthRescoring()) {
+      fitting = CompletableFuture.completedFuture(trial);
+      return state.with(FITTING);
+    }
+    Fitted old = state.model;
+    Fitted kept = new Fitted(old.version(), old.address(), surveyed.mentions, surveyed.companies);
+    return new State(kept, state.generation, state.score, null);
   }
 
   /** Unless it is advancing, it only keeps the earlier slices up to date. */

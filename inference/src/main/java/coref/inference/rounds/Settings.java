@@ -8,15 +8,33 @@ import java.io.Serializable;
  *
  * @param rounds the most rounds in one epoch; what is left then is carried to the next
  * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
+ * @param fullMentions how many mentions a shard takes in an epoch of a load
  * @param mostBytes how much text a shard may take in beyond its share; see {@link
  *     OverflowException}
  */
 public record Settings(
-    long seed, Tactics tactics, Placement placement, int rounds, long sliceMentions, long mostBytes)
+    long seed,
+    Tactics tactics,
+    Placement placement,
+    int rounds,
+    long sliceMentions,
+    long fullMentions,
+    long mostBytes)
     implements Serializable {
 
   public static final Settings STANDARD =
       new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 50_000, 64 << 20);
+
+  /** With epochs of any size. */
+  public Settings(
+      long seed,
+      Tactics tactics,
+      Placement placement,
+      int rounds,
+      long sliceMentions,
+      long mostBytes) {
+    this(seed, tactics, placement, rounds, sliceMentions, Integer.MAX_VALUE, mostBytes);
+  }
 
   /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
   public enum Placement {
@@ -28,15 +46,29 @@ public record Settings(
     RANDOM
   }
 
+  /** Whether so many mentions fill an epoch. If they do, more are probably waiting. */
+  public boolean isFull(long mentions, int shards) {
+    return mentions >= fullMentions * shards;
+  }
+
+  /** In how many passes an epoch takes so many mentions, so that none is much more than full. */
+  public int passes(long mentions, int shards) {
+    return 1 + (int) (mentions / (1.25 * fullMentions * shards));
+  }
+
+  public Settings withFullMentions(long fullMentions) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
+  }
+
   public Settings withSliceMentions(long sliceMentions) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
   }
 
   public Settings withMostBytes(long mostBytes) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
   }
 
   public Settings withSeed(long seed) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
   }
 }

@@ -37,8 +37,8 @@ public record Resolution(
       new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0);
 
   /**
-   * A saved model: its version, where it is kept, how many mentions it was fitted to, and how many
-   * of those were of companies.
+   * A saved model: its version, where it is kept, how many mentions it was fitted to or last tried
+   * on, and how many of those were of companies.
    */
   public record Fitted(String version, String address, long corpusSize, long companies)
       implements Serializable {}
@@ -56,6 +56,9 @@ public record Resolution(
   public enum Phase {
     /** Waiting for a lull in ingest. */
     DUE,
+    /** Fitting a model that will be used only if it does better than the old one. */
+    TRYING,
+    /** Fitting one that will be used, or waiting for room to rescore under it. */
     FITTING,
     RESCORING,
     REVIEWING

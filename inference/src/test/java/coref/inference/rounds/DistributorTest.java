@@ -10,6 +10,7 @@ import coref.inference.batch.Resolver;
 import coref.inference.rounds.Settings.Placement;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.sampler.Tactics;
 import coref.inference.stage.LocalWorkers;
@@ -121,6 +122,35 @@ final class DistributorTest {
       }
       assertThat(now.model().corpusSize()).isGreaterThan(11_000);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoadEndsInARefitOnlyIfItsLaterMentionsAreUnlikeItsFirst(boolean unlike) {
+    Settings settings = Settings.STANDARD.withFullMentions(1500);
+    try (Resolver resolver = new Resolver(2, 2, settings, null)) {
+      resolver.advance(send(people.mentions("first", 4000, 30_000)), false);
+      Fitted first = resolver.resolution().model();
+      assertThat(resolver.model().corpusSize()).isGreaterThan(4000);
+      for (int epoch = 1; epoch <= 2; epoch++) {
+        List<Mention> later = people.mentions(epoch + "-", 4000, 30_000);
+        resolver.advance(send(unlike ? withPlaceholder(later) : later), false);
+      }
+      Fitted last = resolver.resolve(source(List.of())).model();
+      assertThat(last.corpusSize()).isEqualTo(12_000);
+      assertThat(last.version().equals(first.version())).isEqualTo(!unlike);
+      Audit.of(resolver, corpus);
+    }
+  }
+
+  /** As from a source that gives one stand-in for every identifier, and no date of birth. */
+  private static List<Mention> withPlaceholder(List<Mention> mentions) {
+    return mentions.stream()
+        .map(
+            m ->
+                new Mention(
+                    m.id(), null, m.type(), m.name(), Map.of("identifier", "X7741203"), null))
+        .toList();
   }
 
   private Resolution advance(

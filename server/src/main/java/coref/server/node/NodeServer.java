@@ -53,9 +53,6 @@ public final class NodeServer implements Deployment {
   private static final int YIELDING_NICENESS = 6;
   private static final Duration SUSPICION = Duration.ofSeconds(2);
 
-  /** An epoch's mail and writes, some 4 KB a mention, stay on the nodes' disks until it ends. */
-  private static final long BACKLOG_PER_SHARD = 50_000;
-
   private static final byte[] NOTHING = {};
 
   private final NodeConfig node;
@@ -120,8 +117,7 @@ public final class NodeServer implements Deployment {
   }
 
   private static Limits limits(NodeConfig node) {
-    return Limits.DEFAULT.withBacklogPerShard(
-        node.setting("backlog").map(Long::parseLong).orElse(BACKLOG_PER_SHARD));
+    return Limits.DEFAULT.withBacklogPerShard(2 * node.backlogPerShard());
   }
 
   /** The one argument is the node's folder. */

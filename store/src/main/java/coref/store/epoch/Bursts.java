@@ -2,6 +2,7 @@ package coref.store.epoch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.inference.rounds.Settings;
 import coref.store.Cut;
 import coref.store.IngestLog;
 import java.io.IOException;
@@ -9,7 +10,8 @@ import java.time.Duration;
 
 /**
  * Lets a burst of mentions arrive before the log is cut. An epoch that began with a day's first
- * request, or without its last, would cost seconds however little it held.
+ * request, or without its last, would cost seconds however little it held. A burst that fills an
+ * epoch is not waited for any longer: the rest of it arrives while that epoch runs.
  */
 final class Bursts {
   /** More than this in one window is a burst. A steady feed stays below. */
@@ -39,30 +41,34 @@ final class Bursts {
 
   private final IngestLog log;
   private final Duration window;
+  private final Settings search;
   private boolean wasBurst;
+
+  /** How long to wait for the feeds that the last epoch kept out. */
+  private long retryMillis;
 
   /** How long the log has grown unwatched during an epoch of a steady feed, or zero. */
   private Duration steadyFor = Duration.ZERO;
 
-  Bursts(IngestLog log, Duration window) {
+  Bursts(IngestLog log, Duration window, Settings search) {
     this.log = log;
     this.window = window;
+    this.search = search;
   }
 
   /**
-   * Waits after a burst's epoch for the feeds that it kept out, which try again every second or so.
-   * The longer it took, the likelier there are some, and the less a wait matters.
+   * After a burst's epoch, the next waits for the feeds that it kept out, which try again every
+   * second or so. The longer it took, the likelier there are some, and the less a wait matters.
    */
-  void published(Duration epoch) throws InterruptedException {
+  void published(Duration epoch) {
     steadyFor = wasBurst ? Duration.ZERO : epoch;
-    if (wasBurst) {
-      long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
-      MILLISECONDS.sleep(Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()));
-    }
+    long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
+    retryMillis = wasBurst ? Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()) : 0;
   }
 
   void idle() {
     steadyFor = Duration.ZERO;
+    retryMillis = 0;
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
@@ -70,6 +76,11 @@ final class Bursts {
     if (window.isZero()) {
       return cut;
     }
+    if (search.isFull(cut.mentionsSince(published), shards)) {
+      wasBurst = true;
+      return cut;
+    }
+    MILLISECONDS.sleep(retryMillis);
     long unwatched = steadyFor.dividedBy(window);
     long steady = (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
@@ -85,6 +96,9 @@ final class Bursts {
       }
       wasBurst |= !quiet;
       wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
+      if (search.isFull(cut.mentionsSince(published), shards)) {
+        break;
+      }
     }
     return cut;
   }

@@ -41,23 +41,30 @@ final class EpochBuilder {
 
   private final Site site;
   private final EpochWorkers.Factory factory;
+  private final Settings search;
   private final StoredModels models = new StoredModels();
   private final Resolver resolver;
   private final Rations rations;
   private Rations.Ration ration;
 
-  EpochBuilder(Site site, EpochWorkers.Factory factory, Function<Models, Resolver> resolver) {
-    this(site, factory, resolver, System::nanoTime);
+  EpochBuilder(
+      Site site,
+      EpochWorkers.Factory factory,
+      Settings search,
+      Function<Models, Resolver> resolver) {
+    this(site, factory, search, resolver, System::nanoTime);
   }
 
   EpochBuilder(
       Site site,
       EpochWorkers.Factory factory,
+      Settings search,
       Function<Models, Resolver> resolver,
       LongSupplier clock) {
     this.rations = new Rations(site.storage().blobs().copies(), clock);
     this.site = site;
     this.factory = factory;
+    this.search = search;
     this.resolver = resolver.apply(models);
   }
 
@@ -95,7 +102,11 @@ final class EpochBuilder {
     long start = System.nanoTime();
     long mentions = cut.mentionsSince(base.cut());
     Source source = LogSource.between(base.cut(), cut);
-    Deque<Share> shares = new ArrayDeque<>(List.of(new Share(0, 1)));
+    int passes = search.passes(mentions, base.sharding().shards());
+    Deque<Share> shares = new ArrayDeque<>();
+    for (int pass = 0; pass < passes; pass++) {
+      shares.add(new Share(pass, passes));
+    }
     Manifest built = base;
     Tally totals = new Tally();
     while (!shares.isEmpty()) {

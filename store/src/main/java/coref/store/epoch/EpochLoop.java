@@ -77,7 +77,10 @@ public final class EpochLoop implements AutoCloseable {
     this(
         site.storage(),
         new EpochBuilder(
-            site, workers, models -> EpochBuilder.inference(models, settings.search())),
+            site,
+            workers,
+            settings.search(),
+            models -> EpochBuilder.inference(models, settings.search())),
         loader,
         settings);
   }
@@ -87,7 +90,7 @@ public final class EpochLoop implements AutoCloseable {
     this.builder = builder;
     this.loader = loader;
     this.settings = settings;
-    this.bursts = new Bursts(storage.log(), settings.burstWindow());
+    this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
   }
 
   /**

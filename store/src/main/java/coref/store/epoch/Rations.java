@@ -153,9 +153,10 @@ final class Rations {
    */
   boolean isWorthAnEpoch(Manifest base) {
     boolean collected = hasPassed(COLLECTION, builtAt);
-    return base.resolution().settled()
-        ? untidy && collected
-        : refitFits || base.resolution().refit() == null || collected;
+    Refit refit = base.resolution().refit();
+    boolean needsRoom =
+        refit != null && refit.phase() != Phase.DUE && refit.phase() != Phase.TRYING;
+    return base.resolution().settled() ? untidy && collected : refitFits || !needsRoom || collected;
   }
 
   private boolean hasPassed(Duration time, long since) {

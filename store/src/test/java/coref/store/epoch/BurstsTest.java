@@ -2,6 +2,7 @@ package coref.store.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.rounds.Settings;
 import coref.store.Batch;
 import coref.store.Cut;
 import coref.store.IngestLog;
@@ -73,8 +74,16 @@ class BurstsTest {
         .isEqualTo(20_000L * (Bursts.MOST_WINDOWS + Bursts.FLOODED_WINDOWS));
   }
 
+  @Test
+  void aBurstIsCutOnceItFillsAnEpoch() throws Exception {
+    IngestLog log = new GrowingLog(LongStream.generate(() -> 20_000).iterator());
+    Bursts bursts = new Bursts(log, WINDOW, Settings.STANDARD.withFullMentions(2000));
+    assertThat(taken(bursts, 0)).isEqualTo(80_000);
+    assertThat(taken(bursts, 64_000)).isEqualTo(64_000);
+  }
+
   private static Bursts over(LongStream arrivals) {
-    return new Bursts(new GrowingLog(arrivals.iterator()), WINDOW);
+    return new Bursts(new GrowingLog(arrivals.iterator()), WINDOW, Settings.STANDARD);
   }
 
   private static long taken(Bursts bursts, long waiting) throws Exception {

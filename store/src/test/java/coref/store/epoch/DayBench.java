@@ -43,7 +43,10 @@ final class DayBench {
     appender = local.storage.log().appender();
     builder =
         new EpochBuilder(
-            local.site, local.workers, models -> EpochBuilder.inference(models, Settings.STANDARD));
+            local.site,
+            local.workers,
+            Settings.STANDARD,
+            models -> EpochBuilder.inference(models, Settings.STANDARD));
     collector = new Collector(local.storage, Duration.ZERO, () -> HOURS.toNanos(hours));
     manifest = local.storage.pointer().latest();
   }

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Cuts that would put too much on one shard, whose limit here is 50 KB. */
 final class EpochBuilderTest {
   private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
+  private static final Settings SEARCH =
+      Settings.STANDARD.withMostBytes(50_000).withFullMentions(200);
 
   @TempDir Path folder;
   private LocalSite local;
@@ -46,7 +48,8 @@ final class EpochBuilderTest {
               passes++;
               return local.workers.begin(base, mentions);
             },
-            models -> EpochBuilder.inference(models, Settings.STANDARD.withMostBytes(50_000)));
+            SEARCH,
+            models -> EpochBuilder.inference(models, SEARCH));
   }
 
   @AfterEach
@@ -61,6 +64,14 @@ final class EpochBuilderTest {
     assertThat(snapshot.epoch()).isOne();
     assertThat(snapshot.resolution().conflicts()).isEqualTo(399);
     assertThat(resolved()).extracting(Mention::name).containsExactly("Maria 1000");
+  }
+
+  @Test
+  void aCutOfTwoFullEpochsIsTakenInTwoPasses() throws IOException {
+    build(1600, i -> mention("m" + i, "Maria " + i, null, 0));
+    assertThat(passes).isEqualTo(2);
+    assertThat(snapshot.epoch()).isOne();
+    assertThat(resolved()).hasSize(1600);
   }
 
   @Test

@@ -124,7 +124,7 @@ final class EpochLoopTest {
   }
 
   private EpochBuilder builder() {
-    return new EpochBuilder(local.site, local.workers, models -> this::storeIds);
+    return new EpochBuilder(local.site, local.workers, SETTINGS.search(), models -> this::storeIds);
   }
 
   private Storage watchedStorage() {

@@ -68,7 +68,7 @@ final class FullDiskTest {
     Settings search = Settings.STANDARD.withSliceMentions(BASE / 6);
     builder =
         new EpochBuilder(
-            site, workers, models -> EpochBuilder.inference(models, search), () -> now);
+            site, workers, search, models -> EpochBuilder.inference(models, search), () -> now);
     collector = new Collector(storage, Duration.ZERO, () -> now);
     snapshot = files.pointer().latest();
     send(BASE);

@@ -1,0 +1,58 @@
+package coref.inference.rounds;
+
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.Summary;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A new model, and whether it is worth rescoring the corpus for.
+ *
+ * <p>The sample's clans are resolved under the old model and under the new, and the new one scores
+ * both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements would not
+ * do: any two fits differ on the cases that are too close to call, and those add no regret.
+ *
+ * @param regret in nats for each mention, of the type that has more
+ */
+record Trial(Model model, double regret) {
+  /** Up to this, old models lost less than 0.002 of F1 (journal/a-load-without-a-refit.md). */
+  private static final double BEARABLE = 0.05;
+
+  static Trial of(Model old, Sample sample) {
+    Model model = Fitting.fit(sample);
+    return new Trial(
+        model,
+        Arrays.stream(Mention.Type.values())
+            .mapToDouble(type -> regret(old, model, sample.clans(type)))
+            .max()
+            .orElseThrow());
+  }
+
+  boolean isWorthRescoring() {
+    return regret > BEARABLE;
+  }
+
+  static double regret(Model old, Model model, List<Mention> mentions) {
+    if (mentions.isEmpty()) {
+      return 0;
+    }
+    long lost = score(model, model, mentions) - score(old, model, mentions);
+    return (double) lost / Model.NAT / mentions.size();
+  }
+
+  private static long score(Model resolver, Model judge, List<Mention> mentions) {
+    int[] entityOf =
+        Fitting.partition(resolver, mentions.stream().map(resolver::summarize).toList());
+    Map<Integer, Summary> entities = new HashMap<>();
+    for (int i = 0; i < entityOf.length; i++) {
+      entities
+          .computeIfAbsent(entityOf[i], entity -> judge.empty())
+          .add(judge.summarize(mentions.get(i)));
+    }
+    return entities.values().stream().mapToLong(Summary::score).sum();
+  }
+}
