@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * One partition of the shuffle file that a task left.
  *
- * @param task Spark's id of that task
+ * @param task its number, which no other task of this driver has
  */
 record Block(Holder holder, long task, int partition) {
 

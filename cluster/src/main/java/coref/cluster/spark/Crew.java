@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Runners;
 import java.io.IOException;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,12 +31,7 @@ final class Crew {
   private static final double SLOW = 2;
 
   /** A node's executor. */
-  record Seat(String node, String executor, int cores) {
-    /** In Spark's notation. */
-    String location() {
-      return "executor_" + hostOf(node) + "_" + executor;
-    }
-  }
+  record Seat(String node, String executor, int cores) implements Serializable {}
 
   /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
   private record Situation(
@@ -84,16 +80,11 @@ final class Crew {
     this.changedAt = nanoTime.getAsLong();
   }
 
-  /** What Spark takes for the node's host. Its locations cannot hold an underscore. */
-  static String hostOf(String node) {
-    return node.replace('_', '~');
-  }
-
-  synchronized void joined(String host, String executor, int cores) {
-    String node = host.replace('~', '_');
-    LOG.info("Executor {} joined from {}", executor, node);
-    seats.put(node, new Seat(node, executor, cores));
-    heartbeats.heard(executor);
+  synchronized void joined(Seat seat) {
+    if (!seat.equals(seats.put(seat.node, seat))) {
+      LOG.info("Executor {} joined from {}", seat.executor, seat.node);
+    }
+    heartbeats.heard(seat.executor);
     changedAt = nanoTime.getAsLong();
   }
 
@@ -120,6 +111,10 @@ final class Crew {
   /** See {@link Paces#observe}. */
   synchronized void observe(Map<String, Double> nanosAShard) {
     paces.observe(nanosAShard);
+  }
+
+  synchronized double pace(Seat seat) {
+    return paces.of(seat.node);
   }
 
   /** Tries those again that have failed. */

@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
  * <p>Time counts only while others are heard, so a pause of the driver silences nobody.
  */
 final class Heartbeats {
-  /** An executor sends one every second. */
-  private static final long LONGEST_GAP = Duration.ofMillis(1_100).toNanos();
+  static final Duration EVERY = Duration.ofSeconds(1);
 
+  private static final long LONGEST_GAP = EVERY.plusMillis(100).toNanos();
   private static final long SILENCE = Duration.ofMillis(3_500).toNanos();
 
   private final LongSupplier nanoTime;

@@ -25,7 +25,7 @@ public final class NodeClusterManager implements ExternalClusterManager {
 
   @Override
   public TaskScheduler createTaskScheduler(SparkContext spark, String url) {
-    return new PinnedScheduler(spark);
+    return new TaskSchedulerImpl(spark);
   }
 
   @Override

@@ -5,11 +5,12 @@ import coref.store.epoch.ShardTask;
 import java.io.Serializable;
 
 /** How a stage went on one shard. */
-record Outcome(Tally tally, long bytesWritten, long bytesSent, long nanos) implements Serializable {
+record Outcome(int shard, Tally tally, long bytesWritten, long bytesSent, long nanos)
+    implements Serializable {
 
-  static Outcome of(ShardTask.Result result) {
+  static Outcome of(int shard, ShardTask.Result result) {
     long sent = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
-    return new Outcome(result.tally(), result.writes().bytes().length, sent, result.nanos());
+    return new Outcome(shard, result.tally(), result.writes().bytes().length, sent, result.nanos());
   }
 
   /** Whether another run of the stage can have given the same bytes, as it must. */

@@ -23,10 +23,31 @@ final class Paces {
    */
   private static final double LEAST_CHANGE = 1.2;
 
+  /** A node that is this much slower than its pace, twice in a row, is no longer what it was. */
+  private static final double SURPRISE = 2.5;
+
+  /** One short stage can make a node seem any number of times slower. */
+  private static final double SLOWEST = 20;
+
   private static final class Evidence {
     double taken;
     double typical;
     double pace = 1;
+    boolean surprised;
+
+    void add(double nanos, double typicalNanos) {
+      if (nanos > PRIOR_NANOS) {
+        boolean again = surprised;
+        surprised = nanos > SURPRISE * pace * typicalNanos;
+        if (surprised && again) {
+          // Little is kept, so that it is soon tried again.
+          typical = Math.min(typical, 2 * PRIOR_NANOS);
+          taken = typical * Math.min(nanos / typicalNanos, SLOWEST);
+        }
+      }
+      taken += nanos;
+      typical += typicalNanos;
+    }
   }
 
   private final Map<String, Evidence> nodes = new HashMap<>();
@@ -34,13 +55,16 @@ final class Paces {
   /** Takes note of a stage: for each node that took part, its nanoseconds for an ordinary shard. */
   void observe(Map<String, Double> nanos) {
     double[] sorted = nanos.values().stream().mapToDouble(n -> n).sorted().toArray();
-    double typical = sorted[(sorted.length - 1) / 2];
+    double typical = Math.max(1, sorted[(sorted.length - 1) / 2]);
     double fade = Math.exp(-typical / MEMORY_NANOS);
     nanos.keySet().forEach(node -> nodes.computeIfAbsent(node, any -> new Evidence()));
     nodes.forEach(
         (node, evidence) -> {
-          evidence.taken = evidence.taken * fade + nanos.getOrDefault(node, 0.0);
-          evidence.typical = evidence.typical * fade + (nanos.containsKey(node) ? typical : 0);
+          evidence.taken *= fade;
+          evidence.typical *= fade;
+          if (nanos.containsKey(node)) {
+            evidence.add(nanos.get(node), typical);
+          }
           double pace = (evidence.taken + PRIOR_NANOS) / (evidence.typical + PRIOR_NANOS);
           if (Math.max(pace / evidence.pace, evidence.pace / pace) > LEAST_CHANGE) {
             evidence.pace = pace;

@@ -4,14 +4,17 @@ import java.io.Serializable;
 import java.util.BitSet;
 import java.util.List;
 
-/** How a task ended. It never throws, since Spark would then end the job's other tasks too. */
+/** What a task tells the driver: any number of times how far it is, and then how it ended. */
 sealed interface Reply extends Serializable {
+
+  /** It has begun this shard, and is done with those before. */
+  record Reached(int shard) implements Reply {}
 
   /**
    * The task has left a shuffle file.
    *
    * @param filled the file's partitions that are not empty
-   * @param outcomes for each shard of its order
+   * @param outcomes for each shard that it ran
    * @param exchangeNanos what it took to fetch the input, and to write the file
    */
   record Done(

@@ -16,13 +16,13 @@ import org.apache.spark.SparkContext;
 public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private final SparkContext spark;
   private final Crew crew;
-  private final Jobs jobs;
+  private final Shifts shifts;
   private final Routes.Hops hops;
 
   /** Rises with each attempt at an epoch. No two drivers are likely to use the same. */
   private int shuffle = new SecureRandom().nextInt(Integer.MAX_VALUE / 2);
 
-  private Jobs.Job sweep = () -> {};
+  private List<Courier.Errand> sweep = List.of();
   private volatile Supplier<Placement> placement = () -> Placement.NONE;
   private volatile SparkWorkers workers;
 
@@ -32,13 +32,12 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     spark = new SparkContext(new SparkConf());
     Doorkeeper.guard(spark.env().rpcEnv());
     Doorkeeper.guard(spark.env().blockManager().blockTransferService());
-    InlineBroadcasts.install(spark.env().broadcastManager());
     // It keeps the history for a web page that is turned off.
     spark.removeSparkListener(spark.statusStore().listener().get());
     Duration patience = Duration.ofMillis(spark.conf().getTimeAsMs("spark.coref.executorWait"));
     crew = new Crew(() -> placement.get(), patience, System::nanoTime);
-    spark.addSparkListener(new CrewListener(crew));
-    jobs = new SparkJobs(spark);
+    shifts = new Shifts(spark, crew);
+    shifts.start();
     hops =
         new Routes.Hops(
             Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove")),
@@ -53,16 +52,16 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
     Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, hops));
-    workers = new SparkWorkers(jobs, crew, lineage, ++shuffle, this::sweep);
+    workers = new SparkWorkers(shifts, crew, lineage, ++shuffle, this::sweep);
     return workers;
   }
 
   /** Has the executors delete the epoch's files, without waiting for any. */
   private void sweep() {
-    sweep.cancel();
-    List<Jobs.Task> tasks =
-        crew.seats().stream().map(seat -> new Jobs.Task(seat, Order.EMPTY)).toList();
-    sweep = jobs.submit(++shuffle, new Work.Sweep(), tasks, (place, reply) -> {});
+    sweep.forEach(Courier.Errand::cancel);
+    List<Courier.Task> tasks =
+        crew.seats().stream().map(seat -> new Courier.Task(seat, Order.EMPTY)).toList();
+    sweep = shifts.send(++shuffle, new Work.Sweep(), tasks, (place, reply) -> {});
   }
 
   /** The nodes whose executors have joined, and are heard. */
@@ -87,7 +86,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   /** Whether Spark has given up, as it does after an error of its own. */
   public boolean isStopped() {
-    return spark.isStopped();
+    return spark.isStopped() || shifts.haveEnded();
   }
 
   @Override

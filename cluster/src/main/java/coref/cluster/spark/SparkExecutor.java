@@ -7,16 +7,15 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.store.epoch.Site;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
-import org.apache.spark.TaskState;
+import org.apache.curator.utils.ThreadUtils;
 import org.apache.spark.executor.CoarseGrainedExecutorBackend;
 import org.apache.spark.executor.Executor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
-import scala.Enumeration;
 import scala.Option;
 
 /**
@@ -24,12 +23,6 @@ import scala.Option;
  * busy core is worth more than a minute.
  */
 public final class SparkExecutor {
-  /**
-   * The distributor gives a core one task at a time. But that must not queue behind one that waits
-   * for a lost node's block, or one that was cancelled and has yet to notice.
-   */
-  static final int SLOTS_A_CORE = 3;
-
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Beyond this, a new process is quicker. */
@@ -37,13 +30,17 @@ public final class SparkExecutor {
 
   private final NodeConfig node;
   private final Site site;
-  private final StallGuard stallGuard = new StallGuard();
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, ThreadUtils.newGenericThreadFactory("timer"));
 
   /** Does all that can be done before there is a driver. */
   public SparkExecutor(NodeConfig node, Site site) throws IOException {
     this.node = node;
     this.site = site;
     SparkSettings.applyToExecutor(node);
+    timer.setRemoveOnCancelPolicy(true);
+    // Now, so that it does not inherit the priority of a task.
+    timer.prestartCoreThread();
   }
 
   /**
@@ -54,7 +51,6 @@ public final class SparkExecutor {
    */
   public void serve(Address driver, BooleanSupplier leads)
       throws IOException, InterruptedException {
-    Worker.install(node.id(), site, stallGuard);
     CompletableFuture<CoarseGrainedExecutorBackend> joined = new CompletableFuture<>();
     Thread spark = new Thread(() -> run(driver, joined), "spark");
     spark.start();
@@ -91,6 +87,7 @@ public final class SparkExecutor {
                 driver.hostAndPort(Port.SPARK_DRIVER));
     // Spark wants a number that it has not seen. It refuses a repeat, and we then start again.
     String id = String.valueOf(new SecureRandom().nextInt(Integer.MAX_VALUE));
+    Worker.install(new Crew.Seat(node.id(), id, node.cores()), site, timer);
     String host = node.address().host();
     var arguments =
         new CoarseGrainedExecutorBackend.Arguments(
@@ -103,36 +100,12 @@ public final class SparkExecutor {
             Option.empty(),
             Option.empty(),
             0);
-    // The scheduler is told the node's id as the host, and hands it on to the crew.
     CoarseGrainedExecutorBackend.run(
         arguments,
         (rpc, given, env, profile) -> {
           joined.complete(
               new CoarseGrainedExecutorBackend(
-                  rpc,
-                  url,
-                  id,
-                  host,
-                  Crew.hostOf(node.id()),
-                  SLOTS_A_CORE * node.cores(),
-                  env,
-                  Option.empty(),
-                  profile) {
-                /**
-                 * Nothing uses the news that a task has begun, which is half of the driver's mail.
-                 */
-                @Override
-                public void statusUpdate(long task, Enumeration.Value state, ByteBuffer result) {
-                  if (TaskState.isFinished(state)) {
-                    super.statusUpdate(task, state, result);
-                  }
-                }
-
-                @Override
-                public String logName() {
-                  return CoarseGrainedExecutorBackend.class.getName();
-                }
-              });
+                  rpc, url, id, host, host, node.cores(), env, Option.empty(), profile));
           return joined.join();
         });
   }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** One attempt at an epoch on Spark. Its stages share one shuffle. */
 final class SparkWorkers implements EpochWorkers {
-  private final Jobs jobs;
+  private final Courier courier;
   private final Crew crew;
   private final Lineage lineage;
   private final int shuffle;
@@ -22,8 +22,8 @@ final class SparkWorkers implements EpochWorkers {
   private final List<StageReport> reports = new ArrayList<>();
   private volatile String running;
 
-  SparkWorkers(Jobs jobs, Crew crew, Lineage lineage, int shuffle, Runnable whenClosed) {
-    this.jobs = jobs;
+  SparkWorkers(Courier courier, Crew crew, Lineage lineage, int shuffle, Runnable whenClosed) {
+    this.courier = courier;
     this.crew = crew;
     this.lineage = lineage;
     this.shuffle = shuffle;
@@ -39,7 +39,7 @@ final class SparkWorkers implements EpochWorkers {
   public Tally run(Stage stage) {
     long began = System.nanoTime();
     Step step = lineage.extend(stage);
-    Tasks tasks = new Tasks(jobs, shuffle);
+    Tasks tasks = new Tasks(courier, shuffle);
     running = stage.name();
     try {
       new StageRunner(crew, lineage, step, tasks).run();

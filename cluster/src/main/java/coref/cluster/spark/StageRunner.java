@@ -13,14 +13,15 @@ import com.google.common.collect.Multiset;
 import coref.cluster.placement.Placement;
 import coref.cluster.spark.Crew.Seat;
 import coref.cluster.spark.Tasks.Ended;
-import coref.cluster.spark.Tasks.Running;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +30,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It has one rule: find the earliest step with parts whose output cannot be had, and give those
  * to their runners. As a rule that is the new stage, once. After a loss it is the lost shards'
- * share of every step so far. A task that is late is also given to its shards' second nodes.
+ * share of every step so far. Cores that are left with nothing to do give {@link Relief}.
  */
 final class StageRunner {
   private static final Logger LOG = LoggerFactory.getLogger(StageRunner.class);
 
   private static final int ATTEMPTS = 3;
   private static final Duration PAUSE = Duration.ofMillis(500);
-  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(20);
 
   /** By then a dead executor is silent. One that is not gets the longer time once. */
@@ -82,7 +83,7 @@ final class StageRunner {
         }
       }
     } finally {
-      tasks.cancelAll();
+      tasks.steps().forEach(tasks::cancel);
     }
   }
 
@@ -91,9 +92,8 @@ final class StageRunner {
     Set<String> reachable = crew.reachable();
     Step step = lineage.firstIncomplete(reachable);
     List<Running> live =
-        tasks.of(step).stream().filter(task -> reachable.contains(task.seat().executor())).toList();
-    Set<Integer> covered =
-        live.stream().flatMap(task -> task.order().parts().stream()).collect(toSet());
+        tasks.of(step).stream().filter(task -> reachable.contains(task.seat.executor())).toList();
+    Set<Integer> covered = live.stream().flatMap(task -> task.parts().stream()).collect(toSet());
     List<Integer> idle =
         step.missing(reachable).stream().filter(part -> !covered.contains(part)).toList();
     List<List<Seat>> seats = crew.assignment();
@@ -102,49 +102,39 @@ final class StageRunner {
       LOG.warn("Output is lost: running {} again from {} on", idle, step.work().name());
     }
     if (!launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0), live)) {
-      backUp(step, live, seats, reachable);
+      relieve(step, live, seats, reachable);
     }
     if (System.nanoTime() - reportedAt > REPORT_EVERY.toNanos()) {
       reportedAt = System.nanoTime();
       LOG.info(
           "{} still waits for {}",
           step.work().name(),
-          Lists.transform(live, task -> task.seat().node() + task.order().parts()));
+          Lists.transform(live, task -> task.seat.node() + task.parts()));
     }
     tasks.failUnless(crew::contains, "its executor has left");
     settle(tasks.await(step, POLL));
   }
 
-  /** Gives the parts of late tasks to their other nodes, once, if those have nothing to do. */
-  private void backUp(
+  private void relieve(
       Step step, List<Running> live, List<List<Seat>> seats, Set<String> reachable) {
-    Set<Seat> busy = live.stream().map(Running::seat).collect(toSet());
-    Multiset<Integer> copies = HashMultiset.create();
-    live.forEach(task -> copies.addAll(task.order().parts()));
-    Function<Integer, Seat> spare =
-        part ->
-            seats.get(lineage.shardOf(step, part)).stream()
-                .filter(seat -> !busy.contains(seat))
-                .findFirst()
-                .orElse(null);
-    List<Integer> parts =
-        live.stream()
-            .filter(tasks::isLate)
-            .flatMap(task -> task.order().parts().stream())
-            .filter(part -> copies.count(part) == 1 && step.isMissing(part, reachable))
-            .filter(
-                part ->
-                    spare.apply(part) != null && !failedOn.containsKey(lineage.shardOf(step, part)))
-            .toList();
-    launch(step, parts, spare, live);
+    IntFunction<List<Seat>> seatsOf =
+        part -> {
+          int shard = lineage.shardOf(step, part);
+          return step.isMissing(part, reachable) && !failedOn.containsKey(shard)
+              ? seats.get(shard)
+              : List.of();
+        };
+    Map<Integer, Seat> given =
+        new Relief(live, seatsOf, crew::pace, System.nanoTime()).find(tasks.done(step));
+    launch(step, List.copyOf(given.keySet()), given::get, live);
   }
 
   /** Gives each free core a task, and returns whether there was any. The other parts wait. */
   private boolean launch(
       Step step, List<Integer> parts, Function<Integer, Seat> seatOf, List<Running> live) {
-    Multiset<Seat> busy = HashMultiset.create(Lists.transform(live, Running::seat));
+    Multiset<Seat> busy = HashMultiset.create(Lists.transform(live, task -> task.seat));
     int most = lineage.plan().partsATask(step.work());
-    List<Jobs.Task> job = new ArrayList<>();
+    List<Courier.Task> orders = new ArrayList<>();
     parts.stream()
         .sorted(lineage.byBundle(step))
         .collect(groupingBy(seatOf, LinkedHashMap::new, toList()))
@@ -152,12 +142,12 @@ final class StageRunner {
             (seat, own) ->
                 Plan.deal(own, seat.cores(), most).stream()
                     .limit(Math.max(0, seat.cores() - busy.count(seat)))
-                    .map(share -> new Jobs.Task(seat, lineage.order(step, share, patience)))
-                    .forEach(job::add));
-    if (!job.isEmpty()) {
-      tasks.launch(step, job);
+                    .map(share -> new Courier.Task(seat, lineage.order(step, share, patience)))
+                    .forEach(orders::add));
+    if (!orders.isEmpty()) {
+      tasks.launch(step, orders);
     }
-    return !job.isEmpty();
+    return !orders.isEmpty();
   }
 
   private void settle(List<Ended> ended) throws IOException {
@@ -166,21 +156,18 @@ final class StageRunner {
     for (Ended end : ended) {
       Running task = end.task();
       if (end.reply() instanceof Reply.Done done) {
-        task.step().accept(task.order().parts(), done, reachable);
+        task.step.accept(task.order, done, reachable);
       } else if (end.reply() instanceof Reply.Undelivered undelivered) {
         complain(task, undelivered);
       } else if (end.reply() instanceof Reply.Failed failed && blame(task, failed)) {
-        trouble = task.seat().node() + ": " + failed.why();
+        trouble = task.seat.node() + ": " + failed.why();
       }
     }
-    for (Step step : ended.stream().map(end -> end.task().step()).collect(toSet())) {
-      if (step.missing(reachable).isEmpty()) {
-        if (step == stage) {
-          crew.observe(tasks.nanosAShard(step));
-        }
-        tasks.cancel(step);
-      }
+    if (stage.hasRun()) {
+      crew.observe(Timings.nanosAShard(tasks.done(stage), tasks.of(stage), System.nanoTime()));
     }
+    // Also the work for an executor that was silent, and is heard again.
+    tasks.steps().stream().filter(step -> step.missing(reachable).isEmpty()).forEach(tasks::cancel);
     if (trouble != null) {
       throw new IOException(trouble);
     }
@@ -189,13 +176,10 @@ final class StageRunner {
   /** Of two executors that cannot reach each other, the first to complain twice stays. */
   private void complain(Running task, Reply.Undelivered reply) {
     Set<String> reachable = crew.reachable();
-    if (reachable.contains(task.seat().executor()) && reachable.contains(reply.executor())) {
+    if (reachable.contains(task.seat.executor()) && reachable.contains(reply.executor())) {
       LOG.warn(
-          "{} got no block from executor {}: {}",
-          task.seat().node(),
-          reply.executor(),
-          reply.why());
-      if (task.order().patience().equals(LONG_PATIENCE)) {
+          "{} got no block from executor {}: {}", task.seat.node(), reply.executor(), reply.why());
+      if (task.order.patience().equals(LONG_PATIENCE)) {
         crew.unreachable(reply.executor());
       }
       patience = LONG_PATIENCE;
@@ -204,13 +188,12 @@ final class StageRunner {
 
   /** Returns whether other nodes are unlikely to do better. */
   private boolean blame(Running task, Reply.Failed reply) {
-    LOG.warn("{} failed on {}: {}", task.step().work().name(), task.seat().node(), reply.why());
-    crew.failed(task.seat());
+    LOG.warn("{} failed on {}: {}", task.step.work().name(), task.seat.node(), reply.why());
+    crew.failed(task.seat);
     boolean hopeless = crew.hasSharedFault();
-    for (int part : task.order().parts()) {
-      int shard = lineage.shardOf(task.step(), part);
-      hopeless |=
-          failedOn.put(shard, task.seat()) && failedOn.get(shard).size() >= Placement.HOLDERS;
+    for (int part : task.parts()) {
+      int shard = lineage.shardOf(task.step, part);
+      hopeless |= failedOn.put(shard, task.seat) && failedOn.get(shard).size() >= Placement.HOLDERS;
     }
     return hopeless;
   }

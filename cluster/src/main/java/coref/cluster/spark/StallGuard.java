@@ -4,11 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.curator.utils.ThreadUtils;
-import org.apache.spark.TaskContext;
-import org.apache.spark.util.TaskCompletionListener;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +17,10 @@ final class StallGuard {
   private static final Logger LOG = LoggerFactory.getLogger(StallGuard.class);
   private static final long PATIENCE_SECONDS = 20;
 
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(1, ThreadUtils.newGenericThreadFactory("stall-guard"));
+  private StallGuard() {}
 
-  StallGuard() {
-    timer.setRemoveOnCancelPolicy(true);
-  }
-
-  /** Watches the calling thread until the task ends. */
-  void watch(TaskContext task) {
+  /** Watches until the result is cancelled. */
+  static Future<?> watchThisThread(ScheduledExecutorService timer) {
     Thread thread = Thread.currentThread();
     AtomicLong lastCpu = new AtomicLong(-1);
     Runnable check =
@@ -41,7 +33,6 @@ final class StallGuard {
             Runtime.getRuntime().halt(1);
           }
         };
-    Future<?> checks = timer.scheduleWithFixedDelay(check, 1, PATIENCE_SECONDS, SECONDS);
-    task.addTaskCompletionListener((TaskCompletionListener) ended -> checks.cancel(false));
+    return timer.scheduleWithFixedDelay(check, 1, PATIENCE_SECONDS, SECONDS);
   }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** One stage or relay of an epoch, and which task's file holds the output of each of its parts. */
 final class Step {
-  /** The task that ran a part, and the part's place in that task's order. */
+  /** The task that ran a part, and the part's place among those that it ran. */
   record Output(Reply.Done task, int place) {
     Outcome outcome() {
       return task.outcomes().get(place);
@@ -51,7 +51,11 @@ final class Step {
   }
 
   /** Takes a task's output for those of its parts that are missing. */
-  void accept(List<Integer> parts, Reply.Done task, Set<String> executors) {
+  void accept(Order order, Reply.Done task, Set<String> executors) {
+    List<Integer> parts =
+        work instanceof Work.RunStage
+            ? task.outcomes().stream().map(Outcome::shard).toList()
+            : order.parts();
     for (int place = 0; place < parts.size(); place++) {
       int part = parts.get(place);
       Output output = new Output(task, place);

@@ -9,16 +9,22 @@ import coref.store.epoch.ShardTask;
 import coref.store.epoch.Site;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** What the tasks of one Spark job do on their executors. */
+/** What the tasks of one step do on their executors. */
 sealed interface Work extends Serializable {
   String name();
 
-  /** Carries out one task's order, and returns each shard's outcome. */
-  List<Outcome> run(Order order, Site site, Exchange exchange)
+  /**
+   * Carries out one task's order, and returns the outcome of each shard that it ran.
+   *
+   * @param mayBegin is asked before each shard but the first, since another node may have taken it
+   */
+  List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
       throws IOException, InterruptedException;
 
   /**
@@ -31,18 +37,21 @@ sealed interface Work extends Serializable {
       return stage.name();
     }
 
-    /** Where the writes of the order's first, second ... shard go. */
+    /** Where the writes of the task's first, second ... shard go. */
     int writesPartition(int place) {
       return routes.bundles() + routes.rows() + place;
     }
 
     @Override
-    public List<Outcome> run(Order order, Site site, Exchange exchange)
+    public List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
         throws IOException, InterruptedException {
       Map<Integer, List<Packet>> mail = exchange.receive(order, Packet::to);
-      Outcome[] outcomes = new Outcome[order.parts().size()];
-      for (int place = 0; place < outcomes.length; place++) {
+      List<Outcome> outcomes = new ArrayList<>();
+      for (int place = 0; place < order.parts().size(); place++) {
         int shard = order.parts().get(place);
+        if (place > 0 && !mayBegin.test(shard)) {
+          continue;
+        }
         Order.Rows rows = order.rows().get(place);
         List<Segment> base = Segment.read(new ByteReader(rows.segments()));
         ShardTask.Result result =
@@ -51,15 +60,16 @@ sealed interface Work extends Serializable {
                     site,
                     exchange.writes(Block.unpack(rows.writes()), order.patience()),
                     mail.remove(shard));
-        outcomes[place] = Outcome.of(result);
-        boolean relayed = routes.isRelayed(outcomes[place]);
+        Outcome outcome = Outcome.of(shard, result);
+        boolean relayed = routes.isRelayed(outcome);
         for (Packet packet : result.packets()) {
           int to = routes.bundleOf()[packet.to()];
           exchange.send(relayed ? routes.bundles() + routes.row(to) : to, packet);
         }
-        exchange.keep(writesPartition(place), result.writes());
+        exchange.keep(writesPartition(outcomes.size()), result.writes());
+        outcomes.add(outcome);
       }
-      return List.of(outcomes);
+      return outcomes;
     }
   }
 
@@ -77,7 +87,7 @@ sealed interface Work extends Serializable {
     }
 
     @Override
-    public List<Outcome> run(Order order, Site site, Exchange exchange)
+    public List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
         throws IOException, InterruptedException {
       char[] bundleOf = routes.bundleOf();
       exchange
@@ -100,7 +110,7 @@ sealed interface Work extends Serializable {
     }
 
     @Override
-    public List<Outcome> run(Order order, Site site, Exchange exchange) {
+    public List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin) {
       return List.of();
     }
   }

@@ -3,12 +3,16 @@ package coref.cluster.spark;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import coref.cluster.node.Niceness;
+import coref.cluster.spark.Crew.Seat;
 import coref.cluster.spark.Shuffle.UndeliveredException;
 import coref.store.epoch.Site;
 import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.SerializationUtils;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.TaskContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,53 +20,63 @@ import org.slf4j.LoggerFactory;
 final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-  /** Spark gives a task no other way to reach its process. */
+  /** Spark gives a shift no other way to reach its process. */
   private static volatile Worker instance;
 
-  private final String node;
+  private final Seat seat;
   private final Site site;
-  private final StallGuard stallGuard;
+  private final ScheduledExecutorService timer;
   private final WritesCache cache = new WritesCache(Runtime.getRuntime().maxMemory() / 4);
   private final Supplier<SparkShuffle> files =
       Suppliers.memoize(() -> new SparkShuffle(SparkEnv.get()));
   private volatile boolean warm;
 
-  private Worker(String node, Site site, StallGuard stallGuard) {
-    this.node = node;
+  private Worker(Seat seat, Site site, ScheduledExecutorService timer) {
+    this.seat = seat;
     this.site = site;
-    this.stallGuard = stallGuard;
+    this.timer = timer;
   }
 
-  static void install(String node, Site site, StallGuard stallGuard) {
-    instance = new Worker(node, site, stallGuard);
+  static void install(Seat seat, Site site, ScheduledExecutorService timer) {
+    instance = new Worker(seat, site, timer);
   }
 
   static Worker ofThisProcess() {
     return instance;
   }
 
-  String node() {
-    return node;
+  Seat seat() {
+    return seat;
   }
 
-  Reply run(int shuffle, Work work, Order order, TaskContext task) {
-    stallGuard.watch(task);
+  ScheduledExecutorService timer() {
+    return timer;
+  }
+
+  /** Never throws. */
+  Reply run(Shift.Begin task, IntPredicate mayBegin) {
+    Future<?> guard = StallGuard.watchThisThread(timer);
     try {
-      if (files.get().advanceTo(shuffle)) {
+      if (files.get().advanceTo(task.shuffle())) {
         forgetEpoch();
       }
       if (warm) {
         Niceness.EXECUTOR.assume();
       }
-      Exchange exchange = new Exchange(files.get(), cache, shuffle, task.taskAttemptId());
-      return exchange.commit(work.run(order, site, exchange));
+      Exchange exchange = new Exchange(files.get(), cache, task.shuffle(), task.number());
+      Work work = SerializationUtils.deserialize(task.work());
+      return exchange.commit(work.run(task.order(), site, exchange, mayBegin));
     } catch (UndeliveredException e) {
       return new Reply.Undelivered(e.executor, e.getMessage());
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      if (!task.isInterrupted()) {
-        LOG.warn("{} failed on {}", work.name(), order.parts(), e);
+    } catch (InterruptedException e) {
+      return new Reply.Failed("it was cancelled");
+    } catch (IOException | RuntimeException | Error e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        LOG.warn("A task failed on {}", task.order().parts(), e);
       }
       return new Reply.Failed(Throwables.getRootCause(e).toString());
+    } finally {
+      guard.cancel(false);
     }
   }
 

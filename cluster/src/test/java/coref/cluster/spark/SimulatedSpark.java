@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,14 +20,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Any number of one-core executors, which run their tasks on the caller's thread. An executor is
  * named like its node, and time passes only when a test says so.
  */
-final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
-  private static final long NANOS_A_SHARD = Duration.ofSeconds(1).toNanos();
-
+final class SimulatedSpark implements Courier, EpochWorkers.Factory {
   /** A task that was launched. */
   record Launch(Work work, String node, Order order) {}
 
@@ -42,6 +42,8 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
 
   final Set<String> diskFull = new HashSet<>();
   final Map<String, Integer> slowness = new HashMap<>();
+  long nanosAShard = Duration.ofSeconds(1).toNanos();
+  IntPredicate mayBegin = shard -> true;
   Consumer<Launch> beforeTask = launch -> {};
 
   private final Site site;
@@ -58,7 +60,7 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
     placement = SparkRig.placement(nodes, shards);
     crew = new Crew(() -> placement, Duration.ofNanos(-1), () -> now);
     for (int node = 0; node < nodes; node++) {
-      crew.joined(Crew.hostOf(SparkRig.name(node)), SparkRig.name(node), 1);
+      crew.joined(new Crew.Seat(SparkRig.name(node), SparkRig.name(node), 1));
     }
   }
 
@@ -86,7 +88,8 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
   }
 
   @Override
-  public Job submit(int shuffle, Work work, List<Task> job, BiConsumer<Integer, Reply> replies) {
+  public List<Errand> send(
+      int shuffle, Work work, List<Task> job, BiConsumer<Integer, Reply> replies) {
     for (int place = 0; place < job.size(); place++) {
       Launch launch = new Launch(work, job.get(place).seat().node(), job.get(place).order());
       launches.add(launch);
@@ -95,16 +98,27 @@ final class SimulatedSpark implements Jobs, EpochWorkers.Factory {
         replies.accept(place, run(launch));
       }
     }
-    return () -> {};
+    return Collections.nCopies(job.size(), new TooLate());
+  }
+
+  private record TooLate() implements Errand {
+    @Override
+    public void skip(int shard) {}
+
+    @Override
+    public void cancel() {}
   }
 
   private Reply run(Launch launch) {
     Exchange exchange = new Exchange(new Files(launch.node), new WritesCache(0), 0, ++tasks);
-    long nanos = NANOS_A_SHARD * slowness.getOrDefault(launch.node, 1);
+    long nanos = nanosAShard * slowness.getOrDefault(launch.node, 1);
     try {
       return exchange.commit(
-          launch.work.run(launch.order, site, exchange).stream()
-              .map(ran -> new Outcome(ran.tally(), ran.bytesWritten(), ran.bytesSent(), nanos))
+          launch.work.run(launch.order, site, exchange, mayBegin).stream()
+              .map(
+                  ran ->
+                      new Outcome(
+                          ran.shard(), ran.tally(), ran.bytesWritten(), ran.bytesSent(), nanos))
               .toList());
     } catch (UndeliveredException e) {
       return new Reply.Undelivered(e.executor, e.getMessage());

@@ -1,5 +1,6 @@
 package coref.cluster.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +16,7 @@ import coref.store.epoch.Site;
 import coref.store.local.LocalStorage;
 import coref.store.segment.SegmentFolder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +28,9 @@ import java.util.TreeMap;
 
 /** A driver in this JVM and an executor process for each node, without ZooKeeper or BookKeeper. */
 final class SparkRig implements AutoCloseable {
+  /** The exit code of an executor that a test has killed. */
+  static final int KILLED = 77;
+
   final Placement placement;
   SparkDriver driver;
 
@@ -99,7 +104,21 @@ final class SparkRig implements AutoCloseable {
 
   /** Starts those that are not running, and waits until all have joined. */
   void startExecutors(String... jvmOptions) throws IOException, InterruptedException {
+    do {
+      startMissing(jvmOptions);
+      Thread.sleep(20);
+    } while (driver.executors().size() < nodes.size());
+  }
+
+  private void startMissing(String... jvmOptions) throws IOException, InterruptedException {
     for (NodeConfig node : nodes) {
+      Process last = executors.get(node.id());
+      if (last != null && !last.isAlive()) {
+        if (last.exitValue() != KILLED) {
+          throw new IOException("An executor has exited; see " + node.dir());
+        }
+        forget(node.id());
+      }
       if (!executors.containsKey(node.id())) {
         List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Xmx600m"));
         command.addAll(Jvm.options(node, "executor"));
@@ -114,12 +133,6 @@ final class SparkRig implements AutoCloseable {
                 .start());
       }
     }
-    while (driver.executors().size() < nodes.size()) {
-      if (!executors.values().stream().allMatch(Process::isAlive)) {
-        throw new IOException("An executor has exited; see " + nodes.get(0).dir());
-      }
-      Thread.sleep(50);
-    }
   }
 
   Map<String, Process> executors() {
@@ -127,16 +140,27 @@ final class SparkRig implements AutoCloseable {
   }
 
   /** Waits until the driver has noticed that the node's executor died, so that it starts anew. */
-  void forget(String node) throws InterruptedException {
+  private void forget(String node) throws InterruptedException {
     executors.remove(node).waitFor();
     while (driver.executors().contains(node)) {
       Thread.sleep(50);
     }
   }
 
-  void signal(String node, String signal) throws IOException, InterruptedException {
-    String command = "kill -%s %d".formatted(signal, executors.get(node).pid());
-    new ProcessBuilder("sh", "-c", command).start().waitFor();
+  static void signal(ProcessHandle process, String signal)
+      throws IOException, InterruptedException {
+    new ProcessBuilder("sh", "-c", "kill -%s %d".formatted(signal, process.pid()))
+        .start()
+        .waitFor();
+  }
+
+  static boolean isStopped(ProcessHandle process) {
+    try {
+      Process ps = new ProcessBuilder("ps", "-o", "state=", "-p", "" + process.pid()).start();
+      return new String(ps.getInputStream().readAllBytes(), UTF_8).strip().startsWith("T");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -11,6 +11,7 @@ import coref.store.Manifest;
 import coref.store.epoch.EpochWorkers;
 import coref.store.epoch.PoolWorkers;
 import coref.store.epoch.Site;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,6 +42,10 @@ class SparkWorkersTest {
   private static final int STAGES = 6;
   private static final int FAULTY_STAGE = 3;
   private static final Stage GOSSIP = new Gossip(200);
+
+  /** A key, a length and the key again. */
+  private static final int MESSAGE_BYTES = 2 * Long.BYTES + 1;
+
   private static final Manifest BASE = Manifest.empty(SHARDS, 0);
 
   @TempDir static Path dir;
@@ -49,6 +54,7 @@ class SparkWorkersTest {
 
   private enum Fault {
     KILLED,
+    SLOW,
     ENDLESS,
     THROWS
   }
@@ -58,10 +64,11 @@ class SparkWorkersTest {
     @Override
     public void run(Shard shard, Mail mail, Tally tally) {
       GOSSIP.run(shard, mail, tally);
-      if (victims.contains(Worker.ofThisProcess().node())) {
+      if (victims.contains(Worker.ofThisProcess().seat().node())) {
         try {
           switch (fault) {
-            case KILLED -> Runtime.getRuntime().halt(1);
+            case KILLED -> Runtime.getRuntime().halt(SparkRig.KILLED);
+            case SLOW -> Thread.sleep(200);
             case ENDLESS -> {
               while (true) {
                 Thread.sleep(10);
@@ -76,16 +83,17 @@ class SparkWorkersTest {
     }
   }
 
-  /** Gossip, but on node_1 a task makes a file and then never ends. */
-  private record Announced(String file) implements Stage {
+  /** Gossip, but on node_1 no task ends, and the first to make the file stops its own process. */
+  private record Pausing(String file) implements Stage {
     @Override
     public void run(Shard shard, Mail mail, Tally tally) {
-      if (Worker.ofThisProcess().node().equals("node_1")) {
-        try {
-          Files.writeString(Path.of(file), "");
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
+      try {
+        if (Worker.ofThisProcess().seat().node().equals("node_1")
+            && new File(file).createNewFile()) {
+          SparkRig.signal(ProcessHandle.current(), "STOP");
         }
+      } catch (IOException | InterruptedException e) {
+        throw new IllegalStateException(e);
       }
       new Faulty(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
     }
@@ -126,7 +134,8 @@ class SparkWorkersTest {
       assertThat(shuffleFiles()).isNotEmpty();
       assertThat(workers.reports())
           .singleElement()
-          .satisfies(report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * Long.BYTES));
+          .satisfies(
+              report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * MESSAGE_BYTES));
       for (int stage = 1; stage < STAGES; stage++) {
         workers.run(GOSSIP);
       }
@@ -141,7 +150,8 @@ class SparkWorkersTest {
 
   @Test
   @Order(2)
-  void aTaskThatNeverEndsIsOvertakenOnTheSecondHolders() throws Exception {
+  void aTaskThatIsSlowOrNeverEndsIsRelievedByTheSecondHolders() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.SLOW, Set.of("node_0")))).isEqualTo(expected);
     assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
   }
 
@@ -158,7 +168,7 @@ class SparkWorkersTest {
     while (victim.isAlive()) {
       assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_2")))).isEqualTo(expected);
     }
-    rig.forget("node_2");
+    assertThat(victim.exitValue()).isEqualTo(SparkRig.KILLED);
   }
 
   /** The tests after this one have mail go in two hops. */
@@ -195,38 +205,53 @@ class SparkWorkersTest {
   @Test
   @Order(8)
   void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_1", "node_2"))))
-        .isEqualTo(expected);
+    Set<String> holders = Set.copyOf(rig.placement.holders(1));
+    List<Process> victims;
+    // An epoch passes over an executor that happens to be silent.
+    do {
+      awaitExecutors();
+      victims = holders.stream().map(rig.executors()::get).toList();
+      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, holders))).isEqualTo(expected);
+    } while (victims.stream().anyMatch(Process::isAlive));
+    assertThat(victims).map(Process::exitValue).containsExactly(SparkRig.KILLED, SparkRig.KILLED);
   }
 
+  /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
   private void pauseInATask(Path inTask) throws Exception {
-    FutureTask<List<Map<String, Long>>> epoch = null;
-    while (!Files.exists(inTask)) {
-      // An epoch passes over an executor that happens to be silent.
-      if (epoch == null || epoch.isDone()) {
-        assertThat(epoch == null ? expected : epoch.get()).isEqualTo(expected);
-        epoch = new FutureTask<>(() -> epoch(rig.driver, new Announced(inTask.toString())));
-        new Thread(epoch).start();
+    ProcessHandle victim = rig.executors().get("node_1").toHandle();
+    for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
+      Files.deleteIfExists(inTask);
+      try {
+        Stage pausing = new Pausing(inTask.toString());
+        assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkRig.isStopped(victim))))
+            .isEqualTo(expected);
+      } finally {
+        if (Files.exists(inTask)) {
+          while (!SparkRig.isStopped(victim)) {
+            Thread.sleep(5);
+          }
+          SparkRig.signal(victim, "CONT");
+        }
       }
-      Thread.sleep(5);
     }
-    rig.signal("node_1", "STOP");
-    try {
-      assertThat(epoch.get()).isEqualTo(expected);
-    } finally {
-      rig.signal("node_1", "CONT");
-    }
-
     awaitExecutors();
     assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
   private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)
       throws IOException {
+    return epoch(factory, middle, () -> {});
+  }
+
+  private static List<Map<String, Long>> epoch(
+      EpochWorkers.Factory factory, Stage middle, Runnable afterMiddle) throws IOException {
     List<Map<String, Long>> tallies = new ArrayList<>();
     try (EpochWorkers workers = factory.begin(BASE, 0)) {
       for (int stage = 0; stage < STAGES; stage++) {
         tallies.add(workers.run(stage == FAULTY_STAGE ? middle : GOSSIP).sums());
+        if (stage == FAULTY_STAGE) {
+          afterMiddle.run();
+        }
       }
     }
     return tallies;

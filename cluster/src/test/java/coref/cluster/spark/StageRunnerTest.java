@@ -75,6 +75,7 @@ class StageRunnerTest {
           new SimulatedSpark(site, nodes, shards, new Hops(twoHopsAbove, straightBytes));
       int first = 1 + random.nextInt(4 * nodes);
       int second = first + 1 + random.nextInt(nodes);
+      spark.mayBegin = shard -> random.nextInt(8) > 0;
       spark.beforeTask =
           launch -> {
             if (spark.launches.size() == first || spark.launches.size() == second) {
@@ -177,6 +178,19 @@ class StageRunnerTest {
       epoch(spark, 0);
     }
     assertThat(shardsInNextStage(spark).values()).containsOnly(4);
+  }
+
+  @Test
+  void aNodeThatTurnsSlowLosesItsShardsAfterTwoStages() throws IOException {
+    SimulatedSpark spark = new SimulatedSpark(site, 8, 32, ONE_HOP);
+    spark.nanosAShard /= 10;
+    for (int i = 0; i < 10; i++) {
+      epoch(spark, 0);
+    }
+    spark.slowness.put("node_0", 10);
+    shardsInNextStage(spark);
+    assertThat(shardsInNextStage(spark)).containsKey("node_0");
+    assertThat(shardsInNextStage(spark)).doesNotContainKey("node_0");
   }
 
   private static Map<String, Integer> shardsInNextStage(SimulatedSpark spark) throws IOException {

@@ -1,0 +1,110 @@
+package coref.cluster.spark;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import coref.cluster.spark.Crew.Seat;
+import coref.cluster.spark.Tasks.Ended;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Finds work for the cores that wait at a barrier, in the tasks that they wait for.
+ *
+ * <p>A free core <em>takes over</em> a shard that another task has yet to begin, if it would be
+ * done sooner. And it <em>backs up</em> the shards of a task that is late, which may never end.
+ */
+final class Relief {
+  private static final double LATE_FACTOR = 1.5;
+
+  /** Below this, lateness is noise and costs little. */
+  private static final long NOISE_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** A shard is slower away from its runner, which has its rows in memory. */
+  private static final double AWAY_FACTOR = 1.2;
+
+  /** Less than this is not worth the messages, and the block more for every next task. */
+  private static final long LEAST_GAIN_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final List<Running> live;
+  private final IntFunction<List<Seat>> seatsOf;
+  private final ToDoubleFunction<Seat> pace;
+  private final long now;
+  private final Multiset<Seat> busy;
+  private final Map<Integer, Seat> given = new LinkedHashMap<>();
+
+  /**
+   * For one look at the tasks of a step.
+   *
+   * @param seatsOf those that may be given a part
+   */
+  Relief(
+      List<Running> live, IntFunction<List<Seat>> seatsOf, ToDoubleFunction<Seat> pace, long now) {
+    this.live = live;
+    this.seatsOf = seatsOf;
+    this.pace = pace;
+    this.now = now;
+    this.busy = HashMultiset.create(Lists.transform(live, task -> task.seat));
+  }
+
+  /** Returns the parts to launch, and where. Tasks have been told of those that they lose. */
+  Map<Integer, Seat> find(List<Ended> done) {
+    if (!done.isEmpty()) {
+      Timings typical = Timings.of(done);
+      List<Running> longestFirst = new ArrayList<>(live);
+      longestFirst.sort(Comparator.comparingLong(task -> -task.nanosLeft(now, typical.shard())));
+      longestFirst.forEach(task -> takeOver(task, typical));
+      if (done.size() >= live.size()) {
+        backUp(typical);
+      }
+    }
+    return given;
+  }
+
+  private void takeOver(Running task, Timings typical) {
+    if (task.step.work() instanceof Work.RunStage) {
+      for (int shard : List.copyOf(Lists.reverse(task.ahead()))) {
+        long left = task.nanosLeft(now, typical.shard());
+        free(shard)
+            .filter(seat -> nanosAway(seat, typical) + LEAST_GAIN_NANOS < left)
+            .ifPresent(
+                seat -> {
+                  task.skip(shard);
+                  given.put(shard, seat);
+                  busy.add(seat);
+                });
+      }
+    }
+  }
+
+  private double nanosAway(Seat seat, Timings typical) {
+    return typical.overhead() + AWAY_FACTOR * pace.applyAsDouble(seat) * typical.shard();
+  }
+
+  private void backUp(Timings typical) {
+    Multiset<Integer> copies = HashMultiset.create();
+    live.forEach(task -> copies.addAll(task.parts()));
+    for (Running task : live) {
+      if (now - task.began > LATE_FACTOR * typical.task() + NOISE_NANOS) {
+        task.parts().stream()
+            .filter(part -> copies.count(part) == 1)
+            .forEach(
+                part ->
+                    free(part)
+                        .filter(seat -> !seat.equals(task.seat))
+                        .ifPresent(seat -> given.put(part, seat)));
+      }
+    }
+  }
+
+  private Optional<Seat> free(int part) {
+    return seatsOf.apply(part).stream().filter(seat -> busy.count(seat) < seat.cores()).findFirst();
+  }
+}
