@@ -1,12 +1,10 @@
 package coref.server;
 
-import io.netty.channel.SingleThreadEventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.internal.ContextInternal;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,12 +27,6 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private final Thread thread = CompletableFuture.supplyAsync(Thread::currentThread, this).join();
 
-  private final Beat beat =
-      new Beat(
-          ((SingleThreadEventLoop) ((ContextInternal) context).nettyEventLoop())
-              ::executeAfterEventLoopIteration,
-          Beat::othersAreBusy);
-
   static {
     // Nodes find each other by the names that the rest of the JVM resolves.
     System.setProperty("vertx.disableDnsResolver", "true");
@@ -56,11 +48,6 @@ public final class EventLoop implements Executor, AutoCloseable {
     } else {
       execute(task);
     }
-  }
-
-  /** Counts a request or a frame towards the {@link Beat}. Call it on the loop. */
-  public void heard() {
-    beat.heard(System.nanoTime());
   }
 
   /** Starts a server on the loop, and waits until it listens at the address. */

@@ -6,14 +6,22 @@ import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the threads that compute give way to the node's server, so that queries go first. Those
  * that only pass messages keep their priority: they need little of the core, and a stage waits for
  * a dozen of them in a row.
+ *
+ * <p>Niceness decides only a thread's share. A thread that wakes still waits for the running one to
+ * use up its slice, unless its own is shorter (Linux 6.12 and later). So those that compute also
+ * ask for long slices.
  *
  * <p>A process does so only after its first epoch: starting and compiling behind a busy server
  * takes minutes, and without privileges there is no way back.
@@ -31,6 +39,11 @@ public enum Niceness {
   SERVER_COMPILER(6);
 
   private static final int PRIO_PROCESS = 0;
+  private static final Duration LONG_SLICE = Duration.ofMillis(10);
+
+  /** The number of {@code sched_setattr}, which few C libraries offer by name. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("x86-64", 314L, "aarch64", 274L);
+
   private static final int THIS_THREAD = 0;
   private static final String COMPILER = "C2 Compiler.*";
 
@@ -52,7 +65,7 @@ public enum Niceness {
   public void assume() {
     if (!ASSUMED.get()) {
       ASSUMED.set(true);
-      applyTo(THIS_THREAD);
+      applyTo(THIS_THREAD, /* computes= */ this != DISTRIBUTOR);
       applyToThreads(COMPILER + "|VM Thread");
     }
   }
@@ -65,7 +78,7 @@ public enum Niceness {
   private void applyToThreads(String names) {
     for (File thread : requireNonNullElse(THREADS.listFiles(), new File[0])) {
       if (nameOf(thread.toPath()).matches(names)) {
-        applyTo(Integer.parseInt(thread.getName()));
+        applyTo(Integer.parseInt(thread.getName()), /* computes= */ true);
       }
     }
   }
@@ -78,13 +91,27 @@ public enum Niceness {
     }
   }
 
-  private void applyTo(int thread) {
+  private void applyTo(int thread, boolean computes) {
     try {
-      NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
-          .getFunction("setpriority")
-          .invokeInt(new Object[] {PRIO_PROCESS, thread, value});
+      call("setpriority", PRIO_PROCESS, thread, value);
+      if (computes && Platform.isLinux() && SCHED_SETATTR.containsKey(Platform.ARCH)) {
+        call("syscall", SCHED_SETATTR.get(Platform.ARCH), thread, withLongSlice(), 0);
+      }
     } catch (LinkageError e) {
       LoggerFactory.getLogger(Niceness.class).warn("Cannot give way to queries: {}", e.toString());
     }
+  }
+
+  /** A {@code struct sched_attr} with the ordinary policy. */
+  private byte[] withLongSlice() {
+    ByteBuffer attr = ByteBuffer.allocate(48).order(ByteOrder.nativeOrder());
+    return attr.putInt(0, attr.capacity())
+        .putInt(16, value)
+        .putLong(24, LONG_SLICE.toNanos())
+        .array();
+  }
+
+  private static void call(String function, Object... arguments) {
+    NativeLibrary.getInstance(Platform.C_LIBRARY_NAME).getFunction(function).invokeInt(arguments);
   }
 }

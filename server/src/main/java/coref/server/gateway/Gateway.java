@@ -92,11 +92,7 @@ public final class Gateway implements AutoCloseable {
               return vertx
                   .createHttpServer(options(listener))
                   .connectionHandler(connections::opened)
-                  .requestHandler(
-                      request -> {
-                        loop.heard();
-                        router.handle(request);
-                      })
+                  .requestHandler(router::handle)
                   .invalidRequestHandler(router::handleMalformed)
                   .listen(listener.port(), listener.host());
             });

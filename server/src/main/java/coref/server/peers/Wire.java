@@ -99,7 +99,6 @@ final class Wire {
             expect(
                 length.getInt(0),
                 frame -> {
-                  loop.heard();
                   receive(frames);
                   byte[] payload = frame.getBytes(ID_AND_CODE_BYTES, frame.length());
                   frames.accept(new Frame(frame.getInt(0), frame.getByte(Integer.BYTES), payload));

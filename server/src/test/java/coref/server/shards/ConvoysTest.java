@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +71,6 @@ class ConvoysTest {
   void readsThatThePoolRefusesFail() {
     pool.close();
     assertThatThrownBy(() -> convoys.call(() -> new byte[1]).get(1, MINUTES))
-        .hasCauseInstanceOf(RejectedExecutionException.class);
+        .hasCauseInstanceOf(BusyException.class);
   }
 }
