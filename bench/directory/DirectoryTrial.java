@@ -15,6 +15,7 @@ import coref.inference.stage.Pipeline;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
+import coref.inference.stage.Tally;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Mention;
@@ -31,27 +32,35 @@ import coref.store.segment.SegmentFolder;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Measures the directory alone, on real segments, with the planted truth as the assignment. */
 public final class DirectoryTrial {
   private static final int SHARDS = 8;
-  private static final int EPOCH_MENTIONS = 500_000;
+  private static final int EPOCH_MENTIONS = 250_000;
   private static final int QUERIES = 20_000;
-  private static final List<String> TABLES = List.of("branches", "profiles", "namesakes", "lexicon");
+
+  private static final Map<Long, Long> IDS = new HashMap<>();
+  private static final Set<Long> TAKEN = new HashSet<>();
 
   private final Corpus corpus;
   private final Site site;
   private final PoolWorkers pool;
   private final List<ShardView> views = new ArrayList<>();
   private Manifest manifest = Manifest.empty(SHARDS, 0);
-  private long requests;
 
   private DirectoryTrial(Corpus corpus, Path folder) throws IOException {
     this.corpus = corpus;
@@ -79,6 +88,7 @@ public final class DirectoryTrial {
     List<Planted> planted = new ArrayList<>();
     corpus.forEach(day, from, to, planted::add);
     try (EpochWorkers workers = pool.begin(manifest, 0)) {
+      planted.forEach(DirectoryTrial::mint);
       workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
@@ -90,6 +100,9 @@ public final class DirectoryTrial {
         System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));
       }
       System.out.println();
+      if (day == 3) {
+        weighDelta(workers, to - from);
+      }
       long epoch = manifest.epoch() + 1;
       var stacks = WriteSegments.stacks(workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT)));
       manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
@@ -99,6 +112,26 @@ public final class DirectoryTrial {
     for (int shard = 0; shard < SHARDS; shard++) {
       views.add(site.segments().open(manifest, shard));
     }
+  }
+
+  /** The rows that differ from the snapshot's. */
+  private void weighDelta(EpochWorkers workers, long mentions) {
+    for (Table table : tables()) {
+      Tally sums = workers.run((shard, mail, tally) -> shard.scan(table, (key, row) -> {
+        if (!Arrays.equals(row, views.get(shard.index()).get(table, key))) {
+          tally.add("rows", 1);
+          tally.add("bytes", row.length + 7);
+        }
+        return true;
+      }));
+      System.out.printf(" %s %.2f rows, %d B;", table.name(), (double) sums.get("rows") / mentions, sums.get("bytes") / mentions);
+    }
+    System.out.println();
+  }
+
+  private List<Table> tables() {
+    return views.stream().flatMap(view -> view.layers().stream()).flatMap(layer -> layer.tables().stream())
+        .filter(table -> table.id() >= 32).distinct().sorted(Comparator.comparingInt(Table::id)).toList();
   }
 
   private static void assign(Shard shard, Planted planted) {
@@ -112,14 +145,22 @@ public final class DirectoryTrial {
     }
   }
 
+  /** As in the search, an entity's home is chosen by the long words of its first name, unless that is hot. */
+  private static void mint(Planted planted) {
+    IDS.computeIfAbsent(planted.entity(), entity -> {
+      long home = Arrays.stream(planted.mention().name().toLowerCase(Locale.ROOT).split("[ ,.]+"))
+          .filter(word -> !word.matches("[a-z]|mrs?|ms|dr|ltd|limited|inc|llc|gmbh")).mapToLong(Hashes::of).sum();
+      return Ids.mint(Sharding.key(Corpus.hasHotName(entity) ? Hashes.of(entity, 1) : home), entity, TAKEN::add);
+    });
+  }
+
   private static long entity(Planted planted) {
-    return Sharding.key(Hashes.of(planted.entity(), 0));
+    return IDS.get(planted.entity());
   }
 
   /** Copies each table into segments of its own, to weigh it. */
   private void disk(long mentions) {
-    for (String name : TABLES) {
-      Table table = new Table(32 + TABLES.indexOf(name), name, Table.Kind.PACKED);
+    for (Table table : tables()) {
       try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0), 0)) {
         long rows = workers.run((shard, mail, tally) -> views.get(shard.index()).scan(table, (key, row) -> {
           shard.put(table, key, row);
@@ -127,12 +168,12 @@ public final class DirectoryTrial {
           return true;
         })).get("rows");
         long bytes = workers.run(new WriteSegments(1, Compactor.Limits.DEFAULT)).get(WriteSegments.DELTA_BYTES);
-        System.out.printf("%s: %.2f rows and %.1f bytes a mention%n", name, (double) rows / mentions, (double) bytes / mentions);
+        System.out.printf("%s: %.2f rows and %.1f bytes a mention%n", table.name(), (double) rows / mentions, (double) bytes / mentions);
       }
     }
   }
 
-  private void queries() {
+  private void queries() throws IOException {
     Random random = new Random(1);
     List<Planted> sample = new ArrayList<>();
     for (int i = 0; i < QUERIES; i++) {
@@ -142,6 +183,9 @@ public final class DirectoryTrial {
     search("name", sample, m -> new Query(m.name(), m.type(), Map.of(), 10));
     search("name with a typo", sample, m -> new Query(mistyped(m.name(), random), m.type(), Map.of(), 10));
     search("name and attributes", sample.subList(0, 2000), m -> new Query(m.name(), m.type(), m.attrs(), 10));
+    List<Planted> withCity = sample.stream().filter(planted -> planted.mention().attrs().containsKey("city")).limit(2000).toList();
+    search("name and city", withCity, m -> new Query(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
+    search("hot name and city", withCity, m -> new Query(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
     search("hot name", sample, m -> new Query(Corpus.HOT_NAME, null, Map.of(), 10));
     search("hot name, absent value", sample.subList(0, 100), m -> new Query(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
   }
@@ -151,21 +195,45 @@ public final class DirectoryTrial {
     return Character.isLetter(name.charAt(at)) ? name.substring(0, at) + 'x' + name.substring(at + 1) : name;
   }
 
-  private void search(String label, List<Planted> sample, Function<Mention, Query> query) {
+  private void search(String label, List<Planted> sample, Function<Mention, Query> query) throws IOException {
+    List<Runnable> asked = new ArrayList<>();
     SnapshotReader reader = new SnapshotReader(manifest, (epoch, shard, request) -> {
-      requests++;
-      return CompletableFuture.completedFuture(ShardAnswers.answer(views.get(shard), 0, request));
+      CompletableFuture<byte[]> reply = new CompletableFuture<>();
+      asked.add(() -> reply.complete(ShardAnswers.answer(views.get(shard), 0, request)));
+      return reply;
     });
-    requests = 0;
-    int missed = 0;
+    double hops = 0, requests = 0, found = 0, missed = 0, shown = 0, scores = 0, sizes = 0;
+    long reads = fileReads();
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (Planted planted : sample) {
-      List<SnapshotReader.Hit> hits = reader.search(query.apply(planted.mention())).join();
+      CompletableFuture<List<SnapshotReader.Hit>> answer = reader.search(query.apply(planted.mention()));
+      for (; !asked.isEmpty(); hops++) {
+        List<Runnable> hop = List.copyOf(asked);
+        asked.clear();
+        requests += hop.size();
+        hop.forEach(Runnable::run);
+      }
       String wanted = Ids.format(entity(planted));
-      missed += hits.size() < 10 && hits.stream().noneMatch(hit -> hit.entity().id().equals(wanted)) ? 1 : 0;
+      boolean has = false;
+      for (SnapshotReader.Hit hit : answer.join()) {
+        has |= hit.entity().id().equals(wanted);
+        shown++;
+        scores += hit.score();
+        sizes += Math.log(hit.entity().size());
+      }
+      found += has ? 1 : 0;
+      missed += !has && answer.join().size() < 10 ? 1 : 0;
     }
     long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
-    System.out.printf("%s: %.0f us and %.1f requests a search; %.2f%% missed with room on the page%n", label, nanos / 1e3 / sample.size(), (double) requests / sample.size(), 100.0 * missed / sample.size());
+    int n = sample.size();
+    System.out.printf("%s: %.0f us, %.1f hops, %.1f requests, %.1f file reads; %.2f hits of score %.2f and size %.2f; entity shown %.2f%%, missed with room %.2f%%%n",
+        label, nanos / 1e3 / n, hops / n, requests / n, (double) (fileReads() - reads) / n,
+        shown / n, scores / shown, Math.exp(sizes / shown), 100 * found / n, 100 * missed / n);
+  }
+
+  /** Of this thread, on Linux. */
+  private static long fileReads() throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/thread-self/io")).get(2).split(" ")[1]);
   }
 
   private static long cpuNanos() {

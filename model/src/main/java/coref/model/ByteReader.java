@@ -87,6 +87,12 @@ public final class ByteReader {
     return keys;
   }
 
+  /** What {@link ByteWriter#fixed} wrote in two bytes. */
+  public int fixed16() {
+    int at = take(2);
+    return buffer[at] & 0xFF | (buffer[at + 1] & 0xFF) << 8;
+  }
+
   public int fixed32() {
     return (int) ByteWriter.INT.get(buffer, take(4));
   }

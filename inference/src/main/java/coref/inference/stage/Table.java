@@ -10,12 +10,17 @@ import java.io.Serializable;
 public record Table(int id, String name, Kind kind) implements Serializable {
   public static final int MAX_TABLES = 64;
 
+  /** Keys that differ in no more than their lowest so many bits are a group. */
+  public static final int GROUP_BITS = 25;
+
   /** How the rows are best kept. */
   public enum Kind {
     /** Mostly words: worth compressing. */
     TEXT,
     /** Mostly hashes. */
     PACKED,
+    /** Read by short scans, which are cheapest within one {@linkplain #GROUP_BITS group}. */
+    GROUPED,
     /** Notes from one stage to a later one, gone when the epoch ends. */
     SCRATCH
   }

@@ -3,7 +3,6 @@ package coref.store.answers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
-import coref.store.answers.Profile.Spelling;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;

@@ -4,21 +4,21 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.store.answers.Profile.Spelling;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import coref.model.ByteWriter;
+import coref.store.answers.Profile.Name;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The directory's second stage: each entity that was touched updates its profile, and tells the
- * index of the spellings that it gained and lost. Its other spellings hear only of a new tier or a
- * new digest. Tiers are geometric and digests are for small entities, so that costs a bounded
- * amount for each mention that changed.
+ * lexicon of the names that it gained and lost. Its other names hear only of a new tier and of new
+ * terms. Tiers are geometric, and an entity with many spellings keeps its terms to itself, so that
+ * costs a bounded amount for each mention that changed.
  */
 record Describe(long epoch) implements Stage {
   static final int POSTINGS = 33;
-  static final int ENTRIES = 34;
+  static final int NEW_TERMS = 34;
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
@@ -35,44 +35,47 @@ record Describe(long epoch) implements Stage {
     Profile profile = new Profile(shard, entity);
     long oldSize = profile.size();
     int oldTier = profile.tier();
-    byte[] oldDigest = profile.digest();
-    Map<Spelling, Boolean> had = new LinkedHashMap<>();
-    for (Contribution mentions : messages) {
-      mentions
-          .spellings()
-          .keySet()
-          .forEach(spelling -> had.computeIfAbsent(spelling, profile::has));
-      profile.add(mentions);
-    }
-    profile.save(shard, had.keySet());
+    boolean told = profile.hasFewSpellings();
+    messages.forEach(profile::add);
+    profile.save(shard);
     history.note(entity, oldSize, profile.size());
 
-    int tier = profile.tier();
-    byte[] digest = profile.digest();
-    boolean renewed = tier != oldTier || !Arrays.equals(digest, oldDigest);
-    if (renewed) {
-      profile.spellings().forEach(spelling -> had.putIfAbsent(spelling, true));
+    boolean tells = profile.hasFewSpellings();
+    byte[] newTerms = tells ? profile.newTerms() : told ? Digest.NONE : null;
+    boolean renewed = profile.tier() != oldTier || newTerms != null;
+    byte[] digest = null;
+    for (Name name : renewed ? profile.allNames() : profile.changedNames()) {
+      int from = name.wasHeld ? oldTier : 0;
+      int to = name.isHeld ? profile.tier() : 0;
+      if (from == 0 && digest == null) {
+        digest = tells ? profile.digest() : Digest.NONE;
+      }
+      if (from != to || (to != 0 && !name.newOrders.isEmpty())) {
+        post(mail, name, entity, from, to, from == 0 ? digest : Digest.NONE);
+      }
+      if (from != 0 && to != 0 && newTerms != null) {
+        ByteWriter out = mail.post(NEW_TERMS, Anchor.siftedList(name.words, name.type));
+        new Namesake(entity, to).writeTo(out);
+        out.bytes(newTerms);
+      }
     }
-    had.forEach(
-        (spelling, before) -> {
-          boolean now = profile.has(spelling);
-          if (before != now || (now && renewed)) {
-            Posting posting = new Posting(entity, before ? oldTier : 0, now ? tier : 0, digest);
-            send(mail, spelling, posting);
-          }
-        });
   }
 
-  private static void send(Mail mail, Spelling spelling, Posting posting) {
-    SearchName name = SearchName.of(spelling.text());
-    long list = name.key(spelling.type());
-    posting.writeTo(mail.post(POSTINGS, list));
-    if (posting.uses() != 0) {
-      Lexicon.entries(
-          name,
-          spelling.type(),
-          posting.uses(),
-          (key, entry) -> entry.writeTo(mail.post(ENTRIES, key)));
+  private static void post(Mail mail, Name name, long entity, int from, int to, byte[] digest) {
+    boolean first = true;
+    for (Anchor anchor : Anchor.of(name.words)) {
+      long home = anchor.home(name.words, name.type);
+      IntSet places = new IntArraySet();
+      for (SearchName order : name.newOrders) {
+        for (int place : anchor.places(order)) {
+          places.add(place);
+        }
+      }
+      places.remove(Anchor.placeOf(home));
+      String rest = anchor.rest(name.words);
+      new Posting(rest, entity, from, to, places.toIntArray(), first, first ? digest : Digest.NONE)
+          .writeTo(mail.post(POSTINGS, home));
+      first = false;
     }
   }
 }

@@ -2,13 +2,20 @@ package coref.store.answers;
 
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Pipeline;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Table;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 
 /**
- * Keeps the three tables that queries need in step with the assignment: each entity's {@link
- * Profile}, each name's {@link Namesakes}, and the {@link Lexicon} of names. All three only count,
- * so a change is applied without reading anything else of its entity or its name.
+ * Keeps what queries need in step with the assignment: each entity's {@link Profile} and {@link
+ * Card}, the {@link Lexicon} of names, and each common name's {@link Namesakes}. A change is
+ * applied without reading any other mention of its entity, or any other entity of its name.
  */
 public final class Directory {
+  /** One row on each shard: the fingerprint of the words that its directory was made with. */
+  private static final Table EDITION = new Table(39, "edition", Table.Kind.PACKED);
+
   private Directory() {}
 
   /**
@@ -19,6 +26,20 @@ public final class Directory {
     if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
       workers.run(new Describe(epoch));
       workers.defer(new Index());
+    }
+  }
+
+  /** What was filed under some words cannot be taken back under others. */
+  static void checkEdition(Shard shard, long fingerprint) {
+    long key = shard.sharding().firstKey(shard.index());
+    byte[] row = shard.get(EDITION, key);
+    if (row == null) {
+      shard.put(EDITION, key, new ByteWriter().fixed64(fingerprint).toBytes());
+    } else if (new ByteReader(row).fixed64() != fingerprint) {
+      throw new IllegalStateException(
+          ("the directory of names was made with text handling %x, and this build has %x; run the"
+                  + " build that made it, or export the snapshot and ingest it anew")
+              .formatted(new ByteReader(row).fixed64(), fingerprint));
     }
   }
 }

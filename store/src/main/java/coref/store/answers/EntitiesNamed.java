@@ -4,7 +4,7 @@ import coref.inference.rows.Lookup;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
-/** A stretch of the entities that have a name and may have all of the terms. */
+/** A stretch of the entities on a long list that may have all of the terms. */
 record EntitiesNamed(long key, long from, long[] terms, int most)
     implements Question<Namesakes.Stretch> {
   @Override
@@ -23,11 +23,14 @@ record EntitiesNamed(long key, long from, long[] terms, int most)
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    new Namesakes(shard.rows(), key).read(from, terms, most).writeTo(out);
+    Namesakes list = Namesakes.open(shard.rows(), key);
+    Namesakes.Stretch stretch = list.read(from, terms, most);
+    Namesake.writeAll(stretch.namesakes(), out);
+    out.varint(stretch.next());
   }
 
   @Override
   public Namesakes.Stretch readAnswer(ByteReader in) {
-    return Namesakes.Stretch.readFrom(in);
+    return new Namesakes.Stretch(Namesake.readAll(in), in.varint());
   }
 }

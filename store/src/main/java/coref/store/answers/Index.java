@@ -4,22 +4,34 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The directory's last stage: files what {@link Describe} sent under the names. */
 record Index() implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    mail.byKey(
-        Describe.POSTINGS,
-        Posting::readFrom,
-        (name, postings) -> {
-          Namesakes namesakes = new Namesakes(shard, name);
-          postings.forEach(posting -> posting.applyTo(namesakes));
-          namesakes.save(shard);
+    mail.byKey(Describe.POSTINGS, Posting::readFrom, (home, all) -> file(shard, home, all));
+    mail.each(
+        Describe.NEW_TERMS,
+        (list, in) -> {
+          Namesake namesake = Namesake.readFrom(in);
+          byte[] more = in.bytes();
+          Namesakes namesakes = Namesakes.open(shard, list);
+          if (namesakes != null) {
+            namesakes.extend(shard, namesake, more);
+          }
         });
-    mail.byKey(
-        Describe.ENTRIES,
-        Lexicon.Entry::readFrom,
-        (key, entries) -> entries.forEach(entry -> Lexicon.add(shard, key, entry)));
+  }
+
+  /** Now and then two names have one key. */
+  private static void file(Shard shard, long home, List<Posting> postings) {
+    while (!postings.isEmpty()) {
+      String rest = postings.get(0).rest();
+      List<Posting> same = new ArrayList<>(postings);
+      same.removeIf(posting -> !posting.rest().equals(rest));
+      postings.removeIf(posting -> posting.rest().equals(rest));
+      Lexicon.file(shard, home, rest, same);
+    }
   }
 }

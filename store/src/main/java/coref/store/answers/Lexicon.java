@@ -2,235 +2,194 @@ package coref.store.answers;
 
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.Hashes;
 import coref.model.Mention;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
- * Finds the names that are like a given one. It lists names, not entities, so a name that a million
- * people share is no heavier here than any other.
+ * Every name, under each of its {@link Anchor}s, with its largest entities. So the shard that finds
+ * a name can also say who has it, and a name that a million people share is no heavier here than
+ * any other.
  *
- * <p>A typo harms one end of one word. So a name is filed under an anchor, which is one of its
- * words, and the first or the last three letters of another: four rows for "maria okafor", of which
- * a query with a typo anywhere still knows one. A name of one word is anchored at each of its ends.
- * The key is, from the top: 30 bits of the anchor, which choose the shard; 1 for the end; 15 for
- * the letters; 17 of the name. A query is a few short scans on one shard for each of its words.
- *
- * <p>A row lists the names with that key: for each, its type, how many spellings of how many
- * entities have it, and its words without the anchor.
+ * <p>A row is the {@link NameEntry}s with one key: nearly always one.
  */
 final class Lexicon {
-  static final Table TABLE = new Table(35, "lexicon", Table.Kind.PACKED);
-
-  private static final int NAME_BITS = 17;
-  private static final int LETTER_BITS = 5;
-  private static final int LETTERS = 3;
-  private static final int END_BIT = NAME_BITS + LETTERS * LETTER_BITS;
-  private static final int ANCHOR_WORDS = 5;
+  static final Table TABLE = new Table(35, "lexicon", Table.Kind.GROUPED);
 
   /** The most rows that one scan reads. Past it, near misses of a very common name go unseen. */
   private static final int SCAN_ROWS = 2048;
 
-  /**
-   * Where a name is filed, or a range of such places.
-   *
-   * @param omitted the word that these rows leave out, or ""
-   * @param like a word like which the names sought have one, or "" for all names
-   */
-  record Place(String omitted, long first, long last, String like) {
-    Place seeking(String word) {
-      return new Place(omitted, first, last, word);
-    }
-
-    void writeTo(ByteWriter out) {
-      out.string(omitted).fixed64(first).varint(last - first).string(like);
-    }
-
-    static Place readFrom(ByteReader in) {
-      String omitted = in.string();
-      long first = in.fixed64();
-      return new Place(omitted, first, first + in.varint(), in.string());
-    }
-  }
-
-  /** A name in a row. {@code rest} is its words but the omitted one, in order. */
-  record Entry(Mention.Type type, long uses, String rest) {
-    void writeTo(ByteWriter out) {
-      out.signed(uses << 1 | TypeBit.of(type)).string(rest);
-    }
-
-    static Entry readFrom(ByteReader in) {
-      long uses = in.signed();
-      return new Entry(TypeBit.in(uses), uses >> 1, in.string());
-    }
-
-    SearchName name(Place place) {
-      List<String> words = new ArrayList<>(4);
-      for (int from = 0, to; from < rest.length(); from = to + 1) {
-        to = rest.indexOf(' ', from);
-        to = to < 0 ? rest.length() : to;
-        words.add(rest.substring(from, to));
-      }
-      if (!place.omitted.isEmpty()) {
-        words.add(place.omitted);
-      }
-      return new SearchName(words);
-    }
-  }
+  private static final byte[] NO_ROW = {};
 
   /** Takes an entry and the key of its row. */
-  interface Filer {
-    void file(long key, Entry entry);
+  interface Visitor {
+    void visit(long key, NameEntry entry);
   }
 
   private Lexicon() {}
 
-  /** The entries that count {@code uses} more of a name. */
-  static void entries(SearchName name, Mention.Type type, int uses, Filer filer) {
-    long nameBits = name.key(type) & ((1L << NAME_BITS) - 1);
-    for (Place place : placesOf(name)) {
-      List<String> rest = new ArrayList<>(name.words());
-      rest.remove(place.omitted);
-      filer.file(place.first | nameBits, new Entry(type, uses, new SearchName(rest).text()));
-    }
+  /** The entry, or null. */
+  static NameEntry get(Rows rows, long key, String rest) {
+    return find(rows.get(TABLE, key), rest);
   }
 
-  private static Set<Place> placesOf(SearchName name) {
-    Set<Place> places = new LinkedHashSet<>();
-    List<String> words = name.majorWords();
-    String first = words.get(0);
-    String last = words.get(words.size() - 1);
-    if (words.size() == 1) {
-      places.add(byHead(first, name.initial(), LETTERS));
-      addEnds(first, first.length(), name.initial(), places);
-      return places;
-    }
-    places.add(byHead(first, last, LETTERS));
-    places.add(byTail(first, last, LETTERS));
-    places.add(byHead(last, first, LETTERS));
-    places.add(byTail(last, first, LETTERS));
-    for (String middle : words.subList(1, Math.min(words.size() - 1, ANCHOR_WORDS - 1))) {
-      // The word that people leave out may be the first or the last.
-      places.add(byHead(middle, first, LETTERS));
-      places.add(byHead(middle, last, LETTERS));
-    }
-    return places;
-  }
-
-  /** Where to look for the names that are like this one. */
-  static Set<Place> placesLike(SearchName name) {
-    Set<Place> places = new LinkedHashSet<>();
-    List<String> words = new ArrayList<>(name.majorWords());
-    if (words.size() == 1) {
-      addAlone(words.get(0), name.initial(), places);
-      return places;
-    }
-    if (words.size() > ANCHOR_WORDS) {
-      words.subList(ANCHOR_WORDS - 1, words.size() - 1).clear();
-    }
-    for (int anchor = 0; anchor < words.size(); anchor++) {
-      for (int other = 0; other < words.size(); other++) {
-        if (other != anchor) {
-          addPair(words.get(anchor), words.get(other), places);
-        }
-      }
-    }
-    return places;
-  }
-
-  /** The head and the tail leave a letter between them, so that no typo touches both. */
-  private static void addPair(String anchor, String other, Set<Place> places) {
-    int head = Math.max(1, Math.min(LETTERS, (other.length() - 1) / 2));
-    int tail = Math.max(1, Math.min(LETTERS, other.length() - 1 - head));
-    places.add(byHead(anchor, other, head).seeking(other));
-    places.add(byTail(anchor, other, tail).seeking(other));
-    if (head > 1) {
-      places.add(byHead(anchor, other.substring(0, 1), LETTERS));
-    }
-    if (SearchName.isMistypedMinor(other)) {
-      places.add(byHead(anchor, "", LETTERS));
-    }
-  }
-
-  private static void addAlone(String word, String initial, Set<Place> places) {
-    places.add(byHead(word, initial, initial.length()));
-    places.add(byHead(word, "", LETTERS));
-    addEnds(word, word.length() - 1, initial, places);
-    addEnds(word, word.length() + 1, initial, places);
-  }
-
-  /** Anchors at the ends of a word, as long as suits a word of {@code length} letters. */
-  private static void addEnds(String word, int length, String initial, Set<Place> places) {
-    int end = Math.min(word.length(), Math.max(1, Math.min(LETTERS, (length - 1) / 2)));
-    places.add(place("", word.substring(0, end) + "…", 0, initial, LETTERS).seeking(word));
-    places.add(
-        place("", "…" + word.substring(word.length() - end), 0, initial, LETTERS).seeking(word));
-  }
-
-  private static Place byHead(String anchor, String other, int letters) {
-    return place(anchor, anchor, 0, other, letters);
-  }
-
-  private static Place byTail(String anchor, String other, int letters) {
-    return place(anchor, anchor, 1, new StringBuilder(other).reverse().toString(), letters);
-  }
-
-  /** The keys that agree with the first {@code letters} of a word. Past its end, a letter is 0. */
-  private static Place place(String omitted, String anchor, long end, String word, int letters) {
-    long first = (Sharding.key(Hashes.of(anchor)) & -(2L << END_BIT)) | end << END_BIT;
-    int shift = END_BIT;
-    for (int i = 0; i < letters; i++) {
-      shift -= LETTER_BITS;
-      first |= (i < word.length() ? word.charAt(i) % 31 + 1L : 0) << shift;
-    }
-    return new Place(omitted, first, first | ((1L << shift) - 1), "");
-  }
-
-  /** Adds an entry's uses to those of the same name in the row. */
-  static void add(Shard shard, long key, Entry added) {
-    ByteWriter out = new ByteWriter();
-    long uses = added.uses;
-    byte[] row = shard.get(TABLE, key);
-    for (ByteReader in = new ByteReader(row == null ? Multiset.NO_PAYLOAD : row); in.hasMore(); ) {
-      Entry entry = Entry.readFrom(in);
-      if (entry.type == added.type && entry.rest.equals(added.rest)) {
-        uses += entry.uses;
-      } else {
-        entry.writeTo(out);
-      }
-    }
-    if (uses != 0) {
-      new Entry(added.type, uses, added.rest).writeTo(out);
-    }
-    if (out.size() == 0) {
-      shard.delete(TABLE, key);
-    } else {
-      shard.put(TABLE, key, out.toBytes());
-    }
-  }
-
-  static void scan(Rows rows, Place place, Consumer<Entry> consumer) {
+  static void scan(
+      Rows rows, Anchor anchor, Anchor.Range range, Set<Mention.Type> types, Visitor visitor) {
     int[] seen = {0};
     rows.scan(
         TABLE,
-        place.first,
-        place.last,
+        anchor.key(range.first()),
+        anchor.lastKey(range.last()),
         (key, row) -> {
-          for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-            Entry entry = Entry.readFrom(in);
-            if (place.like.isEmpty() || SearchWords.hasWordLike(entry.rest, place.like)) {
-              consumer.accept(entry);
+          boolean wanted = types.contains(TypeBit.in(key));
+          for (ByteReader in = new ByteReader(row); wanted && in.hasMore(); ) {
+            NameEntry entry = NameEntry.readFrom(in);
+            if (range.like().isEmpty() || SearchWords.hasWordLike(entry.rest(), range.like())) {
+              visitor.visit(key, entry);
             }
           }
           return ++seen[0] < SCAN_ROWS;
         });
+  }
+
+  /** Applies the postings of one name at its home. Signposts are touched only to come and go. */
+  static void file(Shard shard, long home, String rest, List<Posting> postings) {
+    byte[] row = shard.get(TABLE, home);
+    NameEntry old = find(row, rest);
+    Roll roll = new Roll(shard, home, rest, old);
+    IntSet links = new IntArraySet(old == null ? new int[0] : old.links());
+    for (Posting posting : postings) {
+      roll.apply(posting);
+      for (int place : posting.places()) {
+        if (links.add(place)) {
+          put(
+              shard,
+              Anchor.move(home, place),
+              rest,
+              NameEntry.signpost(rest, Anchor.placeOf(home)));
+        }
+      }
+    }
+    List<Namesake> largest = roll.close();
+    if (largest.isEmpty()) {
+      links.forEach((int place) -> put(shard, Anchor.move(home, place), rest, null));
+    }
+    NameEntry entry = new NameEntry(rest, links.toIntArray(), largest, roll.isLong());
+    replace(shard, home, row, rest, largest.isEmpty() ? null : entry);
+  }
+
+  private static NameEntry find(byte[] row, String rest) {
+    for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
+      NameEntry entry = NameEntry.readFrom(in);
+      if (entry.rest().equals(rest)) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static void put(Shard shard, long key, String rest, NameEntry entry) {
+    replace(shard, key, shard.get(TABLE, key), rest, entry);
+  }
+
+  /** The row and the entry may be null. */
+  private static void replace(Shard shard, long key, byte[] row, String rest, NameEntry entry) {
+    ByteWriter out = new ByteWriter();
+    for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
+      NameEntry other = NameEntry.readFrom(in);
+      if (!other.rest().equals(rest)) {
+        other.writeTo(out);
+      }
+    }
+    if (entry != null) {
+      entry.writeTo(out);
+    }
+    byte[] changed = out.toBytes();
+    if (changed.length == 0) {
+      shard.delete(TABLE, key);
+    } else if (!Arrays.equals(changed, row)) {
+      shard.put(TABLE, key, changed);
+    }
+  }
+
+  /** A name's entities while postings are applied: the largest, and a long list if it needs one. */
+  private static final class Roll {
+    private final Shard shard;
+    private final long id;
+    private final List<Namesake> largest;
+    private Namesakes all;
+
+    /** Whether one of the largest has left or shrunk, so that another may have its place. */
+    private boolean stale;
+
+    Roll(Shard shard, long home, String rest, NameEntry old) {
+      this.shard = shard;
+      this.id = Namesakes.id(home, rest);
+      this.largest = old == null ? new ArrayList<>(1) : old.largest();
+      this.all = old != null && old.isLong() ? Namesakes.open(shard, id) : null;
+    }
+
+    boolean isLong() {
+      return all != null;
+    }
+
+    void apply(Posting posting) {
+      if (posting.from() == posting.to()) {
+        return;
+      }
+      Namesake before = new Namesake(posting.entity(), posting.from());
+      Namesake now = new Namesake(posting.entity(), posting.to());
+      if (all == null && before.tier() == 0 && largest.size() == NameEntry.LISTED) {
+        all = Namesakes.create(shard, id, posting.sifted());
+        largest.forEach(first -> all.add(shard, first, Digest.NONE));
+      }
+      boolean listed = largest.remove(before);
+      if (all == null && before.tier() != 0 && !listed) {
+        throw Namesakes.lacks(id, before);
+      }
+      if (all != null) {
+        byte[] digest = before.tier() == 0 ? posting.digest() : all.remove(shard, before);
+        if (now.tier() != 0) {
+          all.add(shard, now, digest);
+        }
+        stale |= listed && now.tier() < before.tier();
+      }
+      if (now.tier() != 0) {
+        offer(now);
+      }
+    }
+
+    /** Among equals the one that is listed stays, so that the entry need not be written. */
+    private void offer(Namesake namesake) {
+      if (largest.size() == NameEntry.LISTED) {
+        if (namesake.tier() <= largest.get(largest.size() - 1).tier()) {
+          return;
+        }
+        largest.remove(largest.size() - 1);
+      }
+      largest.add(namesake);
+      largest.sort(Namesake.LARGEST_FIRST);
+    }
+
+    List<Namesake> close() {
+      if (all == null) {
+        return largest;
+      }
+      all.save(shard);
+      if (!stale) {
+        return largest;
+      }
+      return all.read(Namesakes.START, Terms.NONE, NameEntry.LISTED).namesakes().stream()
+          .sorted(Namesake.LARGEST_FIRST)
+          .limit(NameEntry.LISTED)
+          .toList();
+    }
   }
 }

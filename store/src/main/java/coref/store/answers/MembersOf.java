@@ -34,7 +34,7 @@ record MembersOf(long key, long from, int limit) implements Question<MembersOf.A
       out.varint(0).fixed64(shard.successor(key));
       return;
     }
-    new Profile(shard.rows(), key).describe().writeTo(out.varint(1));
+    Card.of(shard.rows(), key).describe(key).writeTo(out.varint(1));
     long[] handles = members.handles();
     out.longs(
         Arrays.copyOfRange(

@@ -1,5 +1,6 @@
 package coref.store.answers;
 
+import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -10,18 +11,27 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** The best of the names in one place of the lexicon that are like a name, but not the same. */
-record NamesLike(Lexicon.Place place, SearchName name, Set<Mention.Type> types, int most)
+/**
+ * The best of the names under one anchor that are like a name, or the same, with their entities.
+ *
+ * @param limit it stops when the better names have so many entities, unless it is {@code narrowed}
+ */
+record NamesLike(
+    Anchor anchor, SearchName name, Set<Mention.Type> types, int limit, boolean narrowed)
     implements Question<List<NamesLike.Match>> {
+  /** How many names are searched for the attributes, or for entities that others do not have. */
+  static final int MOST_NAMES = 128;
+
   /**
-   * A name by its {@link SearchName#key}, how well it matches, and about how many entities have it.
+   * A name by its {@link SearchName#key}, how well it matches, and its largest entities.
+   *
+   * @param list the id of its sifted {@link Namesakes} if it may have more, or {@link Ids#NONE}
    */
-  record Match(long key, int score, long uses) {
+  record Match(long key, int score, List<Namesake> largest, long list) {
     static final Comparator<Match> BEST_FIRST =
-        Comparator.comparingInt(Match::score)
-            .thenComparingLong(Match::uses)
-            .thenComparingLong(Match::key)
-            .reversed();
+        Comparator.comparingInt((Match match) -> -match.score)
+            .thenComparingInt(match -> -match.largest.get(0).tier())
+            .thenComparingLong(Match::key);
   }
 
   @Override
@@ -31,53 +41,44 @@ record NamesLike(Lexicon.Place place, SearchName name, Set<Mention.Type> types, 
 
   @Override
   public long key() {
-    return place.first();
+    return anchor.key(0);
   }
 
   @Override
   public void writeTo(ByteWriter out) {
-    place.writeTo(out);
-    out.string(name.text()).varint(types.size());
+    out.string(anchor.text()).string(String.join(" ", name.words())).varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
-    out.varint(most);
+    out.varint(limit).varint(narrowed ? 1 : 0);
   }
 
   static NamesLike readFrom(ByteReader in) {
-    Lexicon.Place place = Lexicon.Place.readFrom(in);
+    Anchor anchor = new Anchor(in.string());
     SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {
       types.add(TypeBit.in(in.count()));
     }
-    return new NamesLike(place, name, types, in.count());
+    return new NamesLike(anchor, name, types, in.count(), in.count() == 1);
   }
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    List<Match> matches = new ArrayList<>();
-    Lexicon.scan(
-        shard.rows(),
-        place,
-        entry -> {
-          if (types.contains(entry.type())) {
-            SearchName other = entry.name(place);
-            int score = name.score(other);
-            if (score != SearchName.NO_MATCH && score != SearchName.EXACT) {
-              matches.add(new Match(other.key(entry.type()), score, entry.uses()));
-            }
-          }
-        });
-    matches.sort(Match.BEST_FIRST);
-    List<Match> best = matches.subList(0, Math.min(most, matches.size()));
-    out.varint(best.size());
-    best.forEach(match -> out.fixed64(match.key).varint(match.score).varint(match.uses));
+    List<Match> matches = new NameFinder(shard.rows(), this).run();
+    out.varint(matches.size());
+    for (Match match : matches) {
+      out.fixed64(match.key).varint(match.score).signed(match.list);
+      Namesake.writeAll(match.largest, out);
+    }
   }
 
   @Override
   public List<Match> readAnswer(ByteReader in) {
     List<Match> matches = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      matches.add(new Match(in.fixed64(), in.count(), in.varint()));
+      long key = in.fixed64();
+      int score = in.count();
+      long list = in.signed();
+      matches.add(new Match(key, score, Namesake.readAll(in), list));
     }
     return matches;
   }

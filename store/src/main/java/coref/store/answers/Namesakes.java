@@ -2,107 +2,243 @@ package coref.store.answers;
 
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.HashCommon;
+import coref.model.Hashes;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * The entities that have one name, the largest first: a {@link Multiset} under {@link
- * SearchName#key}.
+ * All the entities of a name that has more than its {@link NameEntry} lists, the largest first.
+ * Each is a row of its own, so a change costs the same however long the list.
  *
- * <p>They are ordered by tier, which is the size in coarse steps, so that a growing entity seldom
- * has to move. An item is the tier and most of the entity's scrambled id. The payload is the rest
- * of the id and, in a long list, the digest of the entity's terms. A short list goes without: its
- * entities can all be asked.
+ * <p>A key is the top of the list's id and then a <i>position</i>: the tier, and 20 bits of the
+ * entity. A row has the entities with that key, each with the bottom of its list's id.
+ *
+ * <p>Under the name's first anchor the list is <i>sifted</i>: its entities carry a {@link Digest}.
+ * A very long one is also <i>inverted</i>, in a {@link TermIndex}.
  */
 final class Namesakes {
-  static final Table TABLE = new Table(34, "namesakes", Table.Kind.PACKED);
+  static final Table TABLE = new Table(34, "namesakes", Table.Kind.GROUPED);
+
+  /** A list's id to its length and kind. */
+  static final Table LISTS = new Table(36, "lists", Table.Kind.PACKED);
+
+  static final int ENTITY_BITS = 20;
 
   /** Where a listing begins, and what says that it has ended. */
   static final long START = 0;
 
-  static final long END = Multiset.LIMIT;
+  static final long END = 1L << Namesake.TIER_BITS + ENTITY_BITS;
 
-  private static final int TOP_TIER = 63;
-  private static final int EXACT_TIERS = 12;
-  private static final int ID_BITS = 56;
-  private static final int SIFTED_AT_ONCE = 1 << 15;
+  /** Sifting so many takes about a millisecond. */
+  static final int INVERTED_FROM = 2048;
 
-  /** An entity on the list. */
-  record Namesake(long entity, int tier) {}
+  private static final int PLAIN = 0;
+  private static final int SIFTED = 1;
+  private static final int INVERTED = 2;
+  private static final int POINTERS_AT_ONCE = 512;
 
   /** Some of the list, and where it goes on. */
-  record Stretch(List<Namesake> namesakes, long next) {
-    void writeTo(ByteWriter out) {
-      out.varint(namesakes.size());
-      namesakes.forEach(namesake -> out.fixed64(namesake.entity).varint(namesake.tier));
-      out.varint(next);
-    }
+  record Stretch(List<Namesake> namesakes, long next) {}
 
-    static Stretch readFrom(ByteReader in) {
-      List<Namesake> namesakes = new ArrayList<>();
-      for (int left = in.count(); left > 0; left--) {
-        namesakes.add(new Namesake(in.fixed64(), in.count()));
-      }
-      return new Stretch(namesakes, in.varint());
+  private record Item(int list, long entity, byte[] digest) {}
+
+  private final Rows rows;
+  private final long id;
+  private final TermIndex index;
+  private final long stored;
+  private long length;
+  private int kind;
+
+  private Namesakes(Rows rows, long id, long header) {
+    this.rows = rows;
+    this.id = id;
+    this.index = new TermIndex(id);
+    this.stored = header;
+    this.length = header >>> 2;
+    this.kind = (int) header & 3;
+  }
+
+  /** The id of the list of the name with this entry. It is on the entry's shard. */
+  static long id(long home, String rest) {
+    return Sharding.beside(home, Hashes.of(home, Hashes.of(rest)));
+  }
+
+  /** The list, or null if the name has never needed one. */
+  static Namesakes open(Rows rows, long id) {
+    byte[] row = rows.get(LISTS, id);
+    return row == null ? null : new Namesakes(rows, id, new ByteReader(row).varint());
+  }
+
+  static Namesakes create(Rows rows, long id, boolean sifted) {
+    return new Namesakes(rows, id, sifted ? SIFTED : PLAIN);
+  }
+
+  void add(Shard shard, Namesake namesake, byte[] digest) {
+    long position = position(namesake);
+    List<Item> items = items(position);
+    items.add(new Item((int) id, namesake.entity(), digest));
+    put(shard, position, items);
+    length++;
+    if (kind == INVERTED) {
+      index.count(shard, position, digest, 1);
     }
   }
 
-  private final Multiset multiset;
-
-  Namesakes(Rows rows, long name) {
-    this.multiset = new Multiset(rows, TABLE, name);
-  }
-
-  /**
-   * The size itself while it is small, then a step for each third more. A large entity keeps its
-   * tier when it shrinks by a step, lest it move under all its names in every epoch.
-   */
-  static int tier(long size, int before) {
-    if (size <= EXACT_TIERS) {
-      return (int) size;
+  /** Returns its digest. */
+  byte[] remove(Shard shard, Namesake namesake) {
+    long position = position(namesake);
+    List<Item> items = items(position);
+    byte[] digest = items.remove(indexOf(namesake, items)).digest;
+    put(shard, position, items);
+    length--;
+    if (kind == INVERTED) {
+      index.count(shard, position, digest, -1);
     }
-    int tier = EXACT_TIERS;
-    for (long reach = EXACT_TIERS; reach < size && tier < TOP_TIER; reach += reach / 3) {
-      tier++;
+    return digest;
+  }
+
+  /** Adds to an entity's digest. */
+  void extend(Shard shard, Namesake namesake, byte[] more) {
+    long position = position(namesake);
+    List<Item> items = items(position);
+    int at = indexOf(namesake, items);
+    byte[] digest = items.get(at).digest;
+    if (digest.length == 0) {
+      return;
     }
-    return tier == before - 1 ? before : tier;
+    byte[] joined = Digest.join(digest, more);
+    items.set(at, new Item((int) id, namesake.entity(), joined));
+    put(shard, position, items);
+    if (kind == INVERTED && joined.length == 0) {
+      index.count(shard, position, digest, -1);
+      index.count(shard, position, Digest.NONE, 1);
+    } else if (kind == INVERTED) {
+      index.count(shard, position, more, 1);
+    }
   }
 
-  /** Counts {@code amount} more of the entity's spellings of this name, and renews its digest. */
-  void add(long entity, int tier, int amount, byte[] digest) {
-    long id = HashCommon.mix(entity);
-    byte[] payload = new byte[1 + (multiset.isLarge() ? digest.length : 0)];
-    payload[0] = (byte) id;
-    System.arraycopy(digest, 0, payload, 1, payload.length - 1);
-    multiset.add((long) (TOP_TIER - tier) << ID_BITS | id >>> Byte.SIZE, amount, payload);
-  }
-
+  /** Ends the adding and removing. */
   void save(Shard shard) {
-    multiset.save(shard);
+    if (kind == SIFTED && length >= INVERTED_FROM) {
+      kind = INVERTED;
+      rows.scan(
+          TABLE,
+          key(START),
+          key(END - 1),
+          (key, row) -> {
+            forOwn(row, item -> index.count(shard, key & END - 1, item.digest, 1));
+            return true;
+          });
+    }
+    long header = length << 2 | kind;
+    if (length == 0) {
+      shard.delete(LISTS, id);
+    } else if (header != stored) {
+      shard.put(LISTS, id, new ByteWriter().varint(header).toBytes());
+    }
   }
 
-  /** Up to {@code most} entities that may have all the terms, after a bounded amount of work. */
-  Stretch read(long first, long[] terms, int most) {
+  /** About {@code most} entities that may have all the terms, after a bounded amount of work. */
+  Stretch read(long from, long[] terms, int most) {
+    if (kind == INVERTED && terms.length > 0) {
+      return follow(index.find(rows, terms, from, POINTERS_AT_ONCE), terms, most);
+    }
     List<Namesake> found = new ArrayList<>();
     long[] next = {END};
-    int[] sifted = {0};
-    multiset.scan(
-        first,
-        (item, count, payload) -> {
-          if (found.size() == most || sifted[0]++ == SIFTED_AT_ONCE) {
-            next[0] = item;
+    rows.scan(
+        TABLE,
+        key(from),
+        key(END - 1),
+        (key, row) -> {
+          if (found.size() >= most) {
+            next[0] = key & END - 1;
             return false;
           }
-          if (Terms.mayHaveAll(payload, 1, terms)) {
-            long entity = HashCommon.invMix(item << Byte.SIZE | (payload[0] & 0xFF));
-            found.add(new Namesake(entity, TOP_TIER - (int) (item >>> ID_BITS)));
-          }
+          sift(key & END - 1, row, terms, found);
           return true;
         });
     return new Stretch(found, next[0]);
+  }
+
+  private Stretch follow(TermIndex.Pointers pointers, long[] terms, int most) {
+    List<Namesake> found = new ArrayList<>();
+    for (long pointer : pointers.sorted()) {
+      if (found.size() >= most) {
+        return new Stretch(found, pointer);
+      }
+      LongList positions = TermIndex.positions(pointer);
+      positions.forEach(position -> sift(position, rows.get(TABLE, key(position)), terms, found));
+    }
+    return new Stretch(found, pointers.next());
+  }
+
+  private void sift(long position, byte[] row, long[] terms, List<Namesake> found) {
+    int tier = Namesake.TOP_TIER - (int) (position >>> ENTITY_BITS);
+    forOwn(
+        row,
+        item -> {
+          if (Digest.mayHaveAll(item.digest, terms)) {
+            found.add(new Namesake(item.entity, tier));
+          }
+        });
+  }
+
+  private void forOwn(byte[] row, Consumer<Item> consumer) {
+    for (Item item : decode(row)) {
+      if (item.list == (int) id) {
+        consumer.accept(item);
+      }
+    }
+  }
+
+  private int indexOf(Namesake namesake, List<Item> items) {
+    for (int i = 0; i < items.size(); i++) {
+      if (items.get(i).list == (int) id && items.get(i).entity == namesake.entity()) {
+        return i;
+      }
+    }
+    throw lacks(id, namesake);
+  }
+
+  static IllegalStateException lacks(long id, Namesake namesake) {
+    return new IllegalStateException(
+        "list %d lacks %s: a change was reported twice, or not at all".formatted(id, namesake));
+  }
+
+  private static long position(Namesake namesake) {
+    return (long) (Namesake.TOP_TIER - namesake.tier()) << ENTITY_BITS
+        | Hashes.of(namesake.entity(), 0) >>> Long.SIZE - ENTITY_BITS;
+  }
+
+  private long key(long position) {
+    return id & -END | position;
+  }
+
+  private List<Item> items(long position) {
+    return decode(rows.get(TABLE, key(position)));
+  }
+
+  private static List<Item> decode(byte[] row) {
+    List<Item> items = new ArrayList<>(2);
+    for (ByteReader in = new ByteReader(row == null ? Digest.NONE : row); in.hasMore(); ) {
+      items.add(new Item(in.fixed32(), in.key(), in.bytes()));
+    }
+    return items;
+  }
+
+  private void put(Shard shard, long position, List<Item> items) {
+    ByteWriter out = new ByteWriter();
+    items.forEach(item -> out.fixed32(item.list).key(item.entity).bytes(item.digest));
+    if (items.isEmpty()) {
+      shard.delete(TABLE, key(position));
+    } else {
+      shard.put(TABLE, key(position), out.toBytes());
+    }
   }
 }

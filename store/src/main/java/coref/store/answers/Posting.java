@@ -4,35 +4,36 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /**
- * A change to an entity's place among the {@link Namesakes} of one of its spellings.
+ * A change to an entity's standing under one of its names, at one {@link Anchor}.
  *
- * @param from its tier before, or 0 if it did not have the spelling
+ * @param rest the name's other words
+ * @param from its tier before, or 0 if it did not have the name
  * @param to its tier now, or 0 if it no longer has it
+ * @param places where the name has to have signposts
+ * @param sifted whether a long list at this anchor keeps digests
  */
-record Posting(long entity, int from, int to, byte[] digest) {
-  /** 1 if the spelling is gained, -1 if it is lost, and else 0. */
-  int uses() {
-    return Integer.signum(to) - Integer.signum(from);
-  }
-
-  void applyTo(Namesakes namesakes) {
-    if (from == to) {
-      namesakes.add(entity, to, 0, digest);
-      return;
-    }
-    if (from != 0) {
-      namesakes.add(entity, from, -1, digest);
-    }
-    if (to != 0) {
-      namesakes.add(entity, to, 1, digest);
-    }
-  }
+record Posting(
+    String rest, long entity, int from, int to, int[] places, boolean sifted, byte[] digest) {
 
   void writeTo(ByteWriter out) {
-    out.key(entity).varint(from).varint(to).bytes(digest);
+    out.string(rest).key(entity).varint(from).varint(to);
+    out.varint(places.length << 1 | (sifted ? 1 : 0));
+    for (int place : places) {
+      out.fixed(place, Short.BYTES);
+    }
+    out.bytes(digest);
   }
 
   static Posting readFrom(ByteReader in) {
-    return new Posting(in.key(), in.count(), in.count(), in.bytes());
+    String rest = in.string();
+    long entity = in.key();
+    int from = in.count();
+    int to = in.count();
+    int counts = in.count();
+    int[] places = new int[counts >>> 1];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = in.fixed16();
+    }
+    return new Posting(rest, entity, from, to, places, (counts & 1) == 1, in.bytes());
   }
 }

@@ -2,76 +2,77 @@ package coref.store.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.inference.rows.Ids;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Table;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * What queries know of an entity, kept at its home. It counts its mentions' terms and spellings, so
- * a mention can leave at the cost of joining, and no other mention is read.
+ * What the directory knows of an entity, kept at its home, while one epoch changes it. It counts
+ * its mentions' terms and spellings, so a mention can leave at the cost of joining, and no other
+ * mention is read.
  *
- * <p>It is one {@link Multiset}: a header whose count is the size, then the terms, then the
- * spellings.
+ * <p>It is a {@link Card} and one {@link Multiset}: the terms, and then the spellings, of which
+ * those of one name are neighbours.
  */
 final class Profile {
   static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
 
-  /** An entity with more terms or spellings than this has no digest. */
-  private static final int DIGEST_TERMS = 128;
-
-  private static final int FEW_SPELLINGS = 32;
-  private static final long HEADER = 0;
+  private static final int FEW_SPELLINGS = 64;
   private static final long SPELLINGS = Terms.LIMIT;
-  private static final long SPELLING_HASH = (1L << 46) - 1;
+  private static final int NAME_BITS = 24;
+  private static final int TEXT_BITS = 23;
 
-  /** A name as it was written. A revision may change the type of an entity's only mention. */
-  record Spelling(Mention.Type type, String text) {
-    private long item() {
-      return SPELLINGS + ((Hashes.of(text) & SPELLING_HASH) << 1 | TypeBit.of(type));
-    }
+  /** One of the entity's names, and what this epoch did to it. */
+  static final class Name {
+    final SearchName words;
+    final Mention.Type type;
+    final boolean wasHeld;
 
-    private static Spelling of(long item, byte[] payload) {
-      return new Spelling(TypeBit.in(item), new String(payload, UTF_8));
+    /** The orders of its words that the lexicon may not know yet. */
+    final List<SearchName> newOrders = new ArrayList<>(0);
+
+    boolean isHeld = true;
+
+    private Name(SearchName words, Mention.Type type, boolean wasHeld) {
+      this.words = words;
+      this.type = type;
+      this.wasHeld = wasHeld;
     }
   }
 
   private final long entity;
   private final Multiset multiset;
-  private final List<Highlight> highlights = new ArrayList<>();
+  private final Card old;
+  private final List<Highlight> highlights;
+  private final Long2ObjectMap<Name> names = new Long2ObjectLinkedOpenHashMap<>(2);
+  private final LongList usedSpellings = new LongArrayList(2);
+  private final LongList newTerms = new LongArrayList();
   private long size;
   private int tier;
   private boolean anyLeft;
 
-  /** The item of the spelling that is shown, or 0 if it is the first. */
-  private long shown;
-
   Profile(Rows rows, long entity) {
     this.entity = entity;
     this.multiset = new Multiset(rows, TABLE, entity);
-    if (!multiset.isEmpty()) {
-      size = multiset.count(HEADER);
-      ByteReader in = new ByteReader(multiset.payload(HEADER));
-      tier = in.count();
-      shown = in.varint();
-      highlights.addAll(Highlight.read(in));
-    }
+    this.old = multiset.isEmpty() ? null : Card.of(rows, entity);
+    this.highlights = old == null ? new ArrayList<>() : old.highlights();
+    this.size = old == null ? 0 : old.size();
+    this.tier = old == null ? 0 : old.tier();
   }
 
-  boolean hasAll(long[] terms) {
+  static boolean hasAll(Rows rows, long entity, long[] terms) {
+    Multiset multiset = terms.length == 0 ? null : new Multiset(rows, TABLE, entity);
     for (long term : terms) {
       if (multiset.count(term) == 0) {
         return false;
@@ -80,106 +81,154 @@ final class Profile {
     return true;
   }
 
-  Entity describe() {
-    Spelling name = spellings(shown, 1).get(0);
-    Map<String, String> attrs = new LinkedHashMap<>();
-    highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
-    return new Entity(Ids.format(entity), name.type, name.text, size, attrs);
-  }
-
   long size() {
     return size;
   }
 
-  /** The size in coarse steps, as of the last {@link #save}. */
+  /** As of the last {@link #save}. */
   int tier() {
     return tier;
   }
 
-  /** The digest of its terms, or none if it would be long or repeated under many names. */
+  boolean hasFewSpellings() {
+    return spellingItems().size() < FEW_SPELLINGS;
+  }
+
   byte[] digest() {
     LongList terms = new LongArrayList();
-    int[] spellings = {0};
     multiset.scan(
-        HEADER + 1,
+        0,
         (item, count, payload) ->
-            item < SPELLINGS
-                ? terms.add(item) && terms.size() <= DIGEST_TERMS
-                : ++spellings[0] <= FEW_SPELLINGS);
-    boolean few = terms.size() <= DIGEST_TERMS && spellings[0] <= FEW_SPELLINGS;
-    return few ? Terms.digest(terms) : Terms.NO_DIGEST;
+            item < SPELLINGS && terms.add(item) && terms.size() <= Digest.MOST_TERMS);
+    return Digest.of(terms);
   }
 
-  boolean has(Spelling spelling) {
-    return multiset.count(spelling.item()) > 0;
+  /** The digest of the terms that it has gained, or null without any. */
+  byte[] newTerms() {
+    return newTerms.isEmpty() ? null : Digest.of(newTerms);
   }
 
-  List<Spelling> spellings() {
-    return spellings(SPELLINGS, Integer.MAX_VALUE);
+  /** The names of which a spelling has come or gone. */
+  Collection<Name> changedNames() {
+    return names.values();
   }
 
-  private List<Spelling> spellings(long first, int most) {
-    List<Spelling> spellings = new ArrayList<>();
-    multiset.scan(
-        Math.max(first, SPELLINGS),
-        (item, count, payload) ->
-            spellings.add(Spelling.of(item, payload)) && spellings.size() < most);
-    return spellings;
+  /** Those, and all others that it has. */
+  Collection<Name> allNames() {
+    if (old != null) {
+      multiset.scan(
+          SPELLINGS,
+          (item, count, payload) -> {
+            SearchName words = SearchName.of(new String(payload, UTF_8));
+            Mention.Type type = TypeBit.in(item);
+            names.computeIfAbsent(words.key(type), (long key) -> new Name(words, type, true));
+            return true;
+          });
+    }
+    return names.values();
   }
 
   void add(Contribution mentions) {
-    mentions
-        .spellings()
-        .forEach(
-            (spelling, amount) -> {
-              size += amount;
-              multiset.add(spelling.item(), amount, spelling.text.getBytes(UTF_8));
-            });
+    mentions.spellings().forEach(this::add);
     for (Long2IntMap.Entry term : Long2IntMaps.fastIterable(mentions.terms())) {
-      anyLeft |= term.getIntValue() < 0;
-      multiset.add(term.getLongKey(), term.getIntValue(), Multiset.NO_PAYLOAD);
+      int amount = term.getIntValue();
+      anyLeft |= amount < 0;
+      if (multiset.add(term.getLongKey(), amount, Multiset.NO_PAYLOAD) == amount && amount > 0) {
+        newTerms.add(term.getLongKey());
+      }
     }
     mentions.highlights().forEach(highlight -> highlight.compete(highlights, multiset::count));
   }
 
-  /**
-   * Settles what is shown, and writes what changed.
-   *
-   * @param touched the spellings of the mentions that joined or left
-   */
-  void save(Shard shard, Collection<Spelling> touched) {
+  private void add(Spelling spelling, int amount) {
+    SearchName words = SearchName.of(spelling.text());
+    long key = words.key(spelling.type());
+    long item = itemOf(spelling, key);
+    long count = multiset.count(item);
+    if (count == 0 || count + amount == 0) {
+      List<SearchName> held = spellingsOf(key);
+      Name name =
+          names.computeIfAbsent(
+              key, (long absent) -> new Name(words, spelling.type(), !held.isEmpty()));
+      name.isHeld = count + amount > 0 || held.size() > (count == 0 ? 0 : 1);
+      if (count == 0 && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words)))) {
+        name.newOrders.add(words);
+      }
+    }
+    size += amount;
+    multiset.add(item, amount, spelling.text().getBytes(UTF_8));
+    usedSpellings.add(item);
+  }
+
+  private static long itemOf(Spelling spelling, long name) {
+    long text = Hashes.of(spelling.text()) << 1 | TypeBit.of(spelling.type());
+    return firstItemOf(name) + (text & (1L << TEXT_BITS) - 1);
+  }
+
+  private static long firstItemOf(long name) {
+    return SPELLINGS + ((name & (1L << NAME_BITS) - 1) << TEXT_BITS);
+  }
+
+  /** A few are enough to tell whether a spelling is the name's last. */
+  private List<SearchName> spellingsOf(long name) {
+    List<SearchName> held = new ArrayList<>(0);
+    long first = firstItemOf(name);
+    multiset.scan(
+        first,
+        (item, count, payload) -> {
+          if (item - first >>> TEXT_BITS != 0) {
+            return false;
+          }
+          SearchName words = SearchName.of(new String(payload, UTF_8));
+          return words.key(TypeBit.in(item)) != name || (held.add(words) && held.size() < 8);
+        });
+    return held;
+  }
+
+  /** Settles what is shown, and writes what changed. */
+  void save(Shard shard) {
+    tier = Namesake.tier(size, tier);
+    multiset.save(shard);
+    if (size == 0) {
+      shard.delete(Card.TABLE, entity);
+      return;
+    }
     if (anyLeft) {
       highlights.removeIf(highlight -> multiset.count(highlight.term()) == 0);
     }
     highlights.sort(Highlight.ORDER);
-    tier = Namesakes.tier(size, tier);
-    ByteWriter header = new ByteWriter().varint(tier).varint(mostUsed(touched));
-    Highlight.write(highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN)), header);
-    multiset.add(HEADER, size - multiset.count(HEADER), header.toBytes());
-    multiset.save(shard);
+    List<Highlight> shown = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
+    shard.put(Card.TABLE, entity, new Card(size, tier, mostUsed(), shown).toRow());
+  }
+
+  private LongList spellingItems() {
+    LongList items = new LongArrayList();
+    multiset.scan(
+        SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
+    return items;
   }
 
   /**
    * Exact among a few spellings. Among many, only one that was just used can overtake the one that
    * is shown.
    */
-  private long mostUsed(Collection<Spelling> touched) {
-    LongList items = new LongArrayList();
-    multiset.scan(
-        SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
-    if (items.size() <= 1) {
-      return 0;
+  private Spelling mostUsed() {
+    LongList items = spellingItems();
+    if (items.size() == FEW_SPELLINGS) {
+      items.addAll(usedSpellings);
+      if (old != null) {
+        items.add(itemOf(old.name(), SearchName.of(old.name().text()).key(old.name().type())));
+      }
     }
-    touched.forEach(spelling -> items.add(spelling.item()));
-    items.add(Math.max(shown, SPELLINGS));
     long best = items.getLong(0);
-    for (long item : items) {
+    for (int i = 1; i < items.size(); i++) {
+      long item = items.getLong(i);
       long lead = multiset.count(item) - multiset.count(best);
       if (lead > 0 || (lead == 0 && isFuller(item, best))) {
         best = item;
       }
     }
-    return best;
+    return new Spelling(TypeBit.in(best), new String(multiset.payload(best), UTF_8));
   }
 
   /** Between spellings that are used equally often, the longer says more. */

@@ -20,7 +20,7 @@ interface Question<A> {
     HANDLES_ON(HandlesOn::readFrom),
     ENTITIES_NAMED(EntitiesNamed::readFrom),
     NAMES_LIKE(NamesLike::readFrom),
-    PROFILE_OF(ProfileOf::readFrom),
+    CARD_OF(CardOf::readFrom),
     CONFLICTS_FROM(ConflictsFrom::readFrom),
     LINES_OF(LinesOf::readFrom),
     VERDICTS_FROM(VerdictsFrom::readFrom),

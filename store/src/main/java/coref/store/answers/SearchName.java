@@ -27,6 +27,9 @@ record SearchName(List<String> words) {
   private static final int TYPO_COST = 12;
   private static final int INITIAL_COST = 20;
 
+  /** The most that a name scores if it has a typo, or an initial for a word. */
+  static final int ONE_TYPO = EXACT - TYPO_COST;
+
   /** Legal forms, titles and joining words, which people leave out as they please. */
   private static final Set<String> MINOR =
       Set.of(
@@ -70,7 +73,7 @@ record SearchName(List<String> words) {
     return String.join(" ", sorted);
   }
 
-  /** The key of the entities of a type that have the name. Both types lie on one shard. */
+  /** A hash of the name, whose lowest bit is the type. */
   long key(Mention.Type type) {
     return (Sharding.key(Hashes.of(text())) & ~1L) | TypeBit.of(type);
   }

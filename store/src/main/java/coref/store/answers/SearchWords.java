@@ -18,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * that is filed on one JVM has to be found under the same words when it is taken out on another.
  */
 final class SearchWords {
+  /** A hash of the words of many texts, which a test works out. It changes when they do. */
+  static final long FINGERPRINT = 508146568620227220L;
+
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();

@@ -30,7 +30,7 @@ record SumOf(long key, int allowed) implements Question<Optional<SumOf.Answer>> 
     byte[] row = shard.rows().get(shard.tables().entities(), key);
     out.varint(row == null ? 0 : 1);
     if (row != null) {
-      new Profile(shard.rows(), key).describe().writeTo(out);
+      Card.of(shard.rows(), key).describe(key).writeTo(out);
       byte[] head = StoredEntity.head(row);
       out.bytes(head.length <= allowed ? head : new byte[0]);
     }

@@ -13,8 +13,7 @@ final class Terms {
   /** Terms lie from 1 up to this. One wrong match is expected in 2^36 comparisons. */
   static final long LIMIT = 1L << 36;
 
-  /** The digest that rules nothing out. */
-  static final byte[] NO_DIGEST = {};
+  static final long[] NONE = {};
 
   /** A longer value has to match as it is written: transliteration is slow on long texts. */
   private static final int LONGEST_FOLDED = 500;
@@ -39,33 +38,5 @@ final class Terms {
     String letters = value.length() > LONGEST_FOLDED ? "" : SearchWords.joined(value);
     long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
     return Math.max(1, hash & (LIMIT - 1));
-  }
-
-  /** Two bytes for each term, by which a long list of namesakes is sifted without visiting them. */
-  static byte[] digest(LongList terms) {
-    byte[] digest = new byte[2 * Math.max(1, terms.size())];
-    for (int i = 0; i < terms.size(); i++) {
-      digest[2 * i] = (byte) terms.getLong(i);
-      digest[2 * i + 1] = (byte) (terms.getLong(i) >>> 8);
-    }
-    return digest;
-  }
-
-  /** Whether the digest that begins at {@code from} may have come from a list with all of these. */
-  static boolean mayHaveAll(byte[] digest, int from, long[] terms) {
-    if (from == digest.length) {
-      return true;
-    }
-    for (long term : terms) {
-      int i = from;
-      while (i < digest.length
-          && (digest[i] != (byte) term || digest[i + 1] != (byte) (term >>> 8))) {
-        i += 2;
-      }
-      if (i == digest.length) {
-        return false;
-      }
-    }
-    return true;
   }
 }

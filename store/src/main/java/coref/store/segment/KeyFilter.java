@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.inference.stage.Table;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
@@ -13,6 +14,20 @@ final class KeyFilter {
   private static final int KEYS_PER_LINE = 24;
 
   private KeyFilter() {}
+
+  /** What stands in a filter for the group of this key. It is negative, and so no key. */
+  static long groupOf(long key) {
+    return ~(key >>> Table.GROUP_BITS);
+  }
+
+  /** Appends the groups of keys that ascend. */
+  static void addGroups(LongList keys) {
+    for (int i = 0, count = keys.size(); i < count; i++) {
+      if (i == 0 || groupOf(keys.getLong(i)) != groupOf(keys.getLong(i - 1))) {
+        keys.add(groupOf(keys.getLong(i)));
+      }
+    }
+  }
 
   static int[] build(LongList keys) {
     int[] words = new int[(keys.size() / KEYS_PER_LINE + 1) * LINE_WORDS];

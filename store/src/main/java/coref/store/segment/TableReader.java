@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdDictDecompress;
+import coref.inference.stage.Table;
 import java.lang.ref.SoftReference;
 import java.util.Optional;
 
@@ -142,7 +143,7 @@ final class TableReader {
     @Override
     public boolean next() {
       if (block == null) {
-        if (first > last) {
+        if (first > last || lacksGroup()) {
           return false;
         }
         index = index();
@@ -158,6 +159,13 @@ final class TableReader {
         }
       } while (block.key() < first);
       return block.key() <= last;
+    }
+
+    private boolean lacksGroup() {
+      long group = KeyFilter.groupOf(first);
+      return header.table().kind() == Table.Kind.GROUPED
+          && group == KeyFilter.groupOf(last)
+          && !index().mayHold(group);
     }
 
     private void enter(int next) {

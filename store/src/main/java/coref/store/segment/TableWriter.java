@@ -74,6 +74,9 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
+    if (table.kind() == Table.Kind.GROUPED) {
+      KeyFilter.addGroups(keys);
+    }
     for (int word : KeyFilter.build(keys)) {
       index.fixed32(word);
     }

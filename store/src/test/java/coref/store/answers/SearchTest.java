@@ -4,15 +4,18 @@ import static coref.model.Mention.Type.COMPANY;
 import static coref.model.Mention.Type.PERSON;
 import static coref.store.answers.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.rows.Ids;
 import coref.inference.stage.Table;
 import coref.model.Mention;
 import coref.store.answers.SnapshotReader.Hit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,11 @@ class SearchTest {
           M. Okafor                            | Maria Okafor           | false
           Maria Okafor                         | M Okafor               | false
           Maria Okafor                         | Okafor                 | false
+          Maria Ada Okafor                     | Mria Okafor            | false
+          Javi Lopez Rodriguez                 | J Lopez                | false
+          M. Okafor                            | Mia Okafor             | false
+          A. H. O'Connor                       | OConnor H A            | true
+          One Two Three Four Five Six Seven Ate | Ate Six Two One Five Four Three Seven | true
           Dr Maria Okafor                      | Maria Okafor           | false
           Acme Ltd                             | Acme                   | false
           Acme                                 | Acme Limited           | false
@@ -129,7 +137,7 @@ class SearchTest {
       corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
     }
     corpus.publish();
-    assertThat(corpus.rowLengths(Namesakes.TABLE)).hasSize(1);
+    assertThat(corpus.rowLengths(Namesakes.LISTS)).hasSize(2);
     assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
   }
 
@@ -202,15 +210,97 @@ class SearchTest {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
-    assertThat(corpus.requests).isLessThanOrEqualTo(11);
+    assertThat(corpus.requests).isLessThanOrEqualTo(2 + 10);
     for (int i : new int[] {1, 20_000, namesakes}) {
       corpus.requests = 0;
       assertThat(ids(reader, "Wei Wang", PERSON, Map.of("identifier", "id" + i)))
           .containsExactly(entity(i));
-      assertThat(corpus.requests).isLessThan(64);
+      assertThat(corpus.requests).isLessThan(20);
       assertThat(ids(reader, "Giant Holdings 4000", null, Map.of("address", i + " high st")))
           .containsExactly(entity(0));
     }
+  }
+
+  /** The list is short, then long, then inverted, and at last gone. */
+  @Test
+  void narrowsAHotNameAsBruteForceDoesWhileItsEntitiesComeAndGo() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    for (int entities : new int[] {5, 300, 3 * Namesakes.INVERTED_FROM, 4000, 40}) {
+      for (int i = 0; i < entities; i++) {
+        // Entity 0 outgrows its digest, and entity 1 has too many spellings for one.
+        int entity = i % 3 == 0 ? random.nextInt(2) : random.nextInt(entities);
+        String name = entity == 1 && i % 2 == 0 ? "Alias " + i : "Wei Wang";
+        Map<String, String> attrs =
+            Map.of("city", "c" + random.nextInt(200), "phone", "p" + random.nextInt(50_000));
+        String id = "m" + random.nextInt(4 * entities);
+        corpus.put(new Mention(id, null, PERSON, name, attrs, null), entity(entity));
+      }
+      checkNarrowing(corpus.publish(), random);
+    }
+    assertThat(corpus.rowLengths(TermIndex.TABLE)).isNotEmpty();
+    for (String id : List.copyOf(corpus.mentions.keySet())) {
+      corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(0));
+    }
+    corpus.publish();
+    for (Table table : List.of(Namesakes.TABLE, Namesakes.LISTS, TermIndex.TABLE)) {
+      assertThat(corpus.rowLengths(table)).isEmpty();
+    }
+  }
+
+  private void checkNarrowing(SnapshotReader reader, Random random) {
+    Map<Long, List<Mention>> entities = corpus.entities();
+    entities.values().removeIf(all -> all.stream().noneMatch(m -> m.name().equals("Wei Wang")));
+    List<Mention> mentions = List.copyOf(corpus.mentions.values());
+    for (int i = 0; i < 40; i++) {
+      Map<String, String> attrs =
+          new HashMap<>(mentions.get(random.nextInt(mentions.size())).attrs());
+      attrs.keySet().removeIf(key -> random.nextBoolean());
+      List<Long> expected = new ArrayList<>(entities.keySet());
+      attrs.forEach(
+          (key, value) ->
+              expected.removeIf(
+                  id ->
+                      entities.get(id).stream().noneMatch(m -> m.attrs().get(key).equals(value))));
+      int limit = random.nextBoolean() ? 10 : Query.MAX_LIMIT;
+      assertThat(reader.search(new Query("Wang Wei", PERSON, attrs, limit)).join())
+          .as("%s", attrs)
+          .extracting(hit -> Ids.parse(hit.entity().id()))
+          .hasSize(Math.min(limit, expected.size()))
+          .doesNotHaveDuplicates()
+          .isSubsetOf(expected);
+    }
+  }
+
+  @Test
+  void theLargestNamesakesAreShownWhenLargerOnesHaveLeft() {
+    for (int entity = 1; entity <= 50; entity++) {
+      repeat(entity > 40 ? 6 : entity > 30 ? 3 : 1, entity, "Maria Okafor");
+    }
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactlyInAnyOrderElementsOf(entities(41, 50));
+    List<Long> largest = entities(41, 50);
+    Map.copyOf(corpus.entityOf)
+        .forEach(
+            (id, entity) -> {
+              if (largest.contains(entity)) {
+                corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity);
+              }
+            });
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactlyInAnyOrderElementsOf(entities(31, 40));
+  }
+
+  @Test
+  void aDirectoryOfOtherWordsIsNotContinued() {
+    corpus.workers.run((shard, mail, tally) -> Directory.checkEdition(shard, 0xBAD));
+    add(1, "Maria Okafor", Map.of());
+    assertThatThrownBy(corpus::publish).hasMessageContainingAll("bad", "ingest it anew");
+  }
+
+  private static List<Long> entities(int first, int last) {
+    return IntStream.rangeClosed(first, last).mapToObj(ScriptedCorpus::entity).toList();
   }
 
   private void repeat(int times, int entity, String name) {

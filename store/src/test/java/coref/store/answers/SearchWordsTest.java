@@ -13,7 +13,8 @@ final class SearchWordsTest {
 
   /**
    * Stored counts are taken back under the words that they were added under. If this fails, as it
-   * may with another ICU, the directories of existing snapshots no longer match their mentions.
+   * may with another ICU, the directories of existing snapshots no longer match their mentions: the
+   * new fingerprint makes a service refuse to continue them.
    */
   @Test
   void theWordsOfATextNeverChange() {
@@ -22,6 +23,6 @@ final class SearchWordsTest {
       hash =
           Hashes.of(hash, Hashes.of(String.join(" ", SearchWords.of("a" + Character.toString(c)))));
     }
-    assertThat(hash).isEqualTo(508146568620227220L);
+    assertThat(hash).isEqualTo(SearchWords.FINGERPRINT);
   }
 }

@@ -175,7 +175,7 @@ class SnapshotReaderTest {
     corpus.publish();
     corpus.put(person("a", "Ivan Petrov"), entity(1));
     corpus.publish();
-    assertThat(corpus.rowLengths(Namesakes.TABLE)).hasSize(1);
+    assertThat(corpus.rowLengths(Card.TABLE)).hasSize(1);
     assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
   }
 

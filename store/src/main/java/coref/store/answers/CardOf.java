@@ -6,26 +6,25 @@ import coref.model.ByteWriter;
 import java.util.Optional;
 
 /** An entity, if it has all of the terms. */
-record ProfileOf(long key, long[] terms) implements Question<Optional<Entity>> {
+record CardOf(long key, long[] terms) implements Question<Optional<Entity>> {
   @Override
   public Kind kind() {
-    return Kind.PROFILE_OF;
+    return Kind.CARD_OF;
   }
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).longs(terms);
+    out.key(key).longs(terms);
   }
 
-  static ProfileOf readFrom(ByteReader in) {
-    return new ProfileOf(in.fixed64(), in.longs());
+  static CardOf readFrom(ByteReader in) {
+    return new CardOf(in.key(), in.longs());
   }
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    Profile profile = new Profile(shard.rows(), key);
-    if (profile.hasAll(terms)) {
-      profile.describe().writeTo(out.varint(1));
+    if (Profile.hasAll(shard.rows(), key, terms)) {
+      out.bytes(shard.rows().get(Card.TABLE, key));
     } else {
       out.varint(0);
     }
@@ -33,6 +32,6 @@ record ProfileOf(long key, long[] terms) implements Question<Optional<Entity>> {
 
   @Override
   public Optional<Entity> readAnswer(ByteReader in) {
-    return in.count() == 0 ? Optional.empty() : Optional.of(Entity.readFrom(in));
+    return in.count() == 0 ? Optional.empty() : Optional.of(Card.readFrom(in).describe(key));
   }
 }
