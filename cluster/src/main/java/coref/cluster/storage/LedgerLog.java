@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import com.github.luben.zstd.Zstd;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams;
 import coref.cluster.bookkeeper.Streams.Stream;
@@ -25,6 +26,8 @@ import org.apache.bookkeeper.client.api.ReadHandle;
 final class LedgerLog implements IngestLog {
   /** After this long without an append, a stream's gateway is taken to be done with it, or dead. */
   private static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
+
+  private static final int FASTEST = 1;
 
   private record Taken(int changes, Cut cut) {}
 
@@ -103,12 +106,19 @@ final class LedgerLog implements IngestLog {
     return cut.of(stream.id()).equals(stream.position());
   }
 
+  /** An entry crosses the network four times, which costs more than halving it does. */
   static byte[] encode(Batch batch) {
-    return new ByteWriter().varint(batch.mentions()).bytes(batch.bytes()).toBytes();
+    return new ByteWriter()
+        .varint(batch.mentions())
+        .varint(batch.bytes().length)
+        .bytes(Zstd.compress(batch.bytes(), FASTEST))
+        .toBytes();
   }
 
   private static Batch decode(byte[] entry) {
     ByteReader in = new ByteReader(entry);
-    return new Batch(in.count(), in.bytes());
+    int mentions = in.count();
+    int length = in.count();
+    return new Batch(mentions, Zstd.decompress(in.bytes(), length));
   }
 }
