@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.inference.stage.Table;
 import coref.store.segment.Layer;
+import coref.store.segment.Row;
 import coref.store.segment.RowCursor;
 import coref.store.segment.SegmentReader;
 import coref.store.segment.SegmentWriter;
@@ -45,7 +46,8 @@ final class Segments {
         answers.add(rows.key() + " " + Arrays.hashCode(rows.row()));
       }
       for (int i = 0; i < LOOKUPS; i++) {
-        answers.add(Arrays.toString(reader.get(table.id(), KEY_STEP * i * i)));
+        Row found = reader.get(table.id(), KEY_STEP * i * i);
+        answers.add(Arrays.toString(found == null ? null : found.row()));
       }
     }
     return answers;

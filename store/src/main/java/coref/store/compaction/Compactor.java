@@ -3,6 +3,7 @@ package coref.store.compaction;
 import coref.inference.stage.Sharding;
 import coref.model.Hashes;
 import coref.store.Family;
+import coref.store.Pools;
 import coref.store.Segment;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerStack;
@@ -12,7 +13,8 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
 import java.util.stream.Stream;
 
 /**
@@ -30,12 +32,22 @@ import java.util.stream.Stream;
  *       the delta's size. So no epoch rewrites the whole shard, or needs the room to.
  *   <li>A large epoch's writes go straight into those merges, and its delta has only the other
  *       slices. So they are written once, and what they replace is gone at once.
- *   <li>While too much of the old ones is garbage, slices are merged in full.
+ *   <li>Slices are merged in full at a pace that rises with the garbage. So all shards have about
+ *       as much to do in an epoch, and none keeps the others waiting.
  * </ul>
  */
 public final class Compactor {
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
+
+  /**
+   * A file keeps its room until the last of its slices is merged, and slices are merged in turn. So
+   * a delta of rows that get replaced is written in files this many times smaller.
+   */
+  private static final int DELTA_FILE_SHARE = 3;
+
+  /** Young segments are merged more eagerly than old ones, since that costs little. */
+  private static final double YOUNG_RATIO = 2.5;
 
   /** With so many layers to merge, one merge is made whatever the budget. */
   private static final int OVERDUE = 7;
@@ -50,14 +62,15 @@ public final class Compactor {
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
    * @param ratio a layer is merged once those above it are this many times its size
-   * @param mostGarbage the share of the old segments' bytes that may be of no use
+   * @param mostGarbage the share of the old segments' bytes that is of no use when full merges get
+   *     half of their budget. They begin at half of that
    * @param room the most that merges may write, on average
    * @param cramped whether the disk is so full that merges should use all of that
    */
   public record Limits(
       long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, boolean cramped)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 2.5, 0.15);
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 4, 0.3);
 
     /** With ample room. */
     public Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
@@ -74,6 +87,7 @@ public final class Compactor {
   public record Result(List<Segment> stack, long deltaBytes, long compactedBytes) {}
 
   private final SegmentFolder folder;
+  private final ExecutorService writers;
   private final long epoch;
   private final Limits limits;
   private final double ratio;
@@ -86,6 +100,7 @@ public final class Compactor {
 
   public Compactor(
       SegmentFolder folder,
+      ExecutorService writers,
       long epoch,
       Limits limits,
       Family family,
@@ -93,6 +108,7 @@ public final class Compactor {
       int shard) {
     this.family = family;
     this.folder = folder;
+    this.writers = writers;
     this.epoch = epoch;
     this.limits = limits;
     this.ratio = limits.ratio * (family == Family.RECORD ? RECORD_PATIENCE : 1);
@@ -106,28 +122,33 @@ public final class Compactor {
    *
    * @param layers one for each of the segments
    */
-  public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes)
-      throws IOException {
+  public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
     List<Layer> own = writes.stream().map(layer -> FamilyLayer.of(layer, family)).toList();
     long cleared = own.stream().mapToLong(Layer::cleared).reduce(0, (a, b) -> a | b);
-    List<Integer> places =
-        IntStream.range(0, segments.size())
-            .filter(i -> segments.get(i).family() == family && !isHidden(layers.get(i), cleared))
-            .boxed()
-            .toList();
+    List<Integer> places = new ArrayList<>();
+    // A layer that stays may hold patches, which need what lies beneath them.
+    long keptAbove = 0;
+    for (int i = segments.size() - 1; i >= 0; i--) {
+      long tables = tablesOf(layers.get(i));
+      if (segments.get(i).family() == family && (tables & (~cleared | keptAbove)) != 0) {
+        places.add(0, i);
+        keptAbove |= tables;
+      }
+    }
     return compact(
         places.stream().map(segments::get).toList(),
         places.stream().map(layers::get).toList(),
         own);
   }
 
-  private static boolean isHidden(Layer layer, long cleared) {
-    return (layer.cleared() & ~cleared) == 0
-        && layer.tables().stream().allMatch(table -> (cleared & 1L << table.id()) != 0);
+  /** One bit for each that it has rows of, or clears. */
+  private static long tablesOf(Layer layer) {
+    return layer.tables().stream()
+        .mapToLong(table -> 1L << table.id())
+        .reduce(layer.cleared(), (a, b) -> a | b);
   }
 
-  private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes)
-      throws IOException {
+  private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
     int old = segments.size();
     while (old > 0
         && segments.get(old - 1).bytes() < limits.youngBytes
@@ -145,17 +166,21 @@ public final class Compactor {
     long budget = limits.cramped ? limits.room : BUDGET_IN_DELTAS * whole.bytesOf(delta);
     List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
-    List<Segment> merged = new ArrayList<>();
+    List<Callable<Optional<Segment>>> files = new ArrayList<>();
     for (Merge merge : merges) {
       List<Layer> inputs =
           Stream.concat(merge.inputs().stream().map(layers::get), joining.stream()).toList();
-      write(inputs, merge.slice(), merge.bottom(), inputs).ifPresent(merged::add);
+      List<Layer> beneath = merge.bottom() ? List.of() : layers.subList(0, merge.inputs().get(0));
+      files.add(() -> write(inputs, merge.slice(), beneath, inputs));
     }
-    List<Segment> added = new ArrayList<>();
     List<Layer> lenders = luck < NEW_DICTIONARY ? List.of() : layers;
+    List<Layer> beneath = layers.subList(0, kept);
     for (Slice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
-      write(delta, slice, kept == 0, lenders).ifPresent(added::add);
+      files.add(() -> write(delta, slice, beneath, lenders));
     }
+    List<Optional<Segment>> written = Pools.runAll(writers, files);
+    List<Segment> merged = written.stream().limit(merges.size()).flatMap(Optional::stream).toList();
+    List<Segment> added = written.stream().skip(merges.size()).flatMap(Optional::stream).toList();
 
     List<Segment> stack = new ArrayList<>();
     for (int i = 0; i < old; i++) {
@@ -174,17 +199,18 @@ public final class Compactor {
     for (int i = 0; i < sizes.length; i++) {
       sizes[i] = Math.max(floor, i < young.size() ? young.get(i).bytes() : writtenBytes);
     }
-    return Merge.tier(sizes, limits.ratio) - 1;
+    return Merge.tier(sizes, YOUNG_RATIO) - 1;
   }
 
   /** Joins neighbouring slices, for as long as their part of the delta fits a file. */
   private List<Slice> files(List<Layer> delta, List<Slice> slices) {
+    long most = limits.fileBytes / (family == Family.RECORD ? 1 : DELTA_FILE_SHARE);
     List<Slice> files = new ArrayList<>();
     for (Slice slice : slices) {
       int end = files.size() - 1;
       if (end >= 0
           && files.get(end).last() + 1 == slice.first()
-          && files.get(end).upTo(slice).bytesOf(delta) <= limits.fileBytes) {
+          && files.get(end).upTo(slice).bytesOf(delta) <= most) {
         files.set(end, files.get(end).upTo(slice));
       } else {
         files.add(slice);
@@ -197,9 +223,12 @@ public final class Compactor {
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<Slice> slices = whole.split(SLICES);
     List<Merge> merges = new ArrayList<>();
-    if (Garbage.liveBytes(layers, slices) < Segment.bytesOf(segments) * (1 - limits.mostGarbage)) {
+    double garbage = 1 - Garbage.liveBytes(layers, slices) / (Segment.bytesOf(segments) + 1.0);
+    double urge = segments.isEmpty() ? 0 : Math.min(1, garbage / limits.mostGarbage - 0.5);
+    if (urge > 0) {
       List<Merge> due = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
-      merges.addAll(affordable(new MergeQueue(segments).byReward(due), budget, limits.room));
+      merges.addAll(
+          affordable(new MergeQueue(segments).byReward(due), (long) (urge * budget), limits.room));
     }
     List<Merge> due =
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
@@ -233,7 +262,8 @@ public final class Compactor {
   }
 
   private Optional<Segment> write(
-      List<Layer> inputs, Slice slice, boolean bottom, List<Layer> lenders) throws IOException {
+      List<Layer> inputs, Slice slice, List<Layer> beneath, List<Layer> lenders)
+      throws IOException {
     return folder.write(
         epoch,
         shard,
@@ -242,7 +272,7 @@ public final class Compactor {
         slice.last(),
         writer -> {
           lenders.forEach(writer::borrowDictionaries);
-          new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), bottom);
+          new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath);
         });
   }
 

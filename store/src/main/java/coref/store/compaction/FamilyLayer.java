@@ -3,6 +3,7 @@ package coref.store.compaction;
 import coref.inference.stage.Table;
 import coref.store.Family;
 import coref.store.segment.Layer;
+import coref.store.segment.Row;
 import coref.store.segment.RowCursor;
 import java.util.List;
 
@@ -15,7 +16,7 @@ record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements La
   }
 
   @Override
-  public byte[] get(int table, long key) {
+  public Row get(int table, long key) {
     return writes.get(table, key);
   }
 

@@ -6,6 +6,7 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.store.EpochReport.StageReport;
 import coref.store.Manifest;
+import coref.store.Pools;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,7 +24,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
   public PoolWorkers(Site site, int threads) {
     this.site = site;
     this.threads = threads;
-    this.pool = Executors.newFixedThreadPool(threads, Parallel.daemons("worker"));
+    this.pool = Executors.newFixedThreadPool(threads, Pools.daemons("worker"));
   }
 
   @Override
@@ -76,7 +77,7 @@ public final class PoolWorkers implements EpochWorkers.Factory, AutoCloseable {
               return result;
             });
       }
-      List<ShardTask.Result> results = Parallel.runAll(pool, tasks);
+      List<ShardTask.Result> results = Pools.runAll(pool, tasks);
 
       mail = listPerShard();
       Tally total = new Tally();

@@ -7,6 +7,7 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.store.Family;
+import coref.store.Pools;
 import coref.store.Segment;
 import coref.store.compaction.Compactor;
 import coref.store.segment.Layer;
@@ -25,30 +26,39 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
   static final String DELTA_BYTES = "delta_bytes";
   static final String COMPACTED_BYTES = "compacted_bytes";
 
-  /** A blob is mostly waited for, so the families are written at the same time. */
-  private static final ExecutorService WRITERS =
-      Executors.newCachedThreadPool(Parallel.daemons("segment-writer"));
+  /** A blob is mostly waited for. With more at once, a busy bookie would miss its deadlines. */
+  private static final int FILES_AT_ONCE = 4;
+
+  private static final ExecutorService FAMILIES =
+      Executors.newCachedThreadPool(Pools.daemons("compactor"));
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     List<Segment> stack = new ArrayList<>();
-    for (Compactor.Result result : Parallel.runAll(WRITERS, byFamily((EpochShard) shard))) {
-      tally.add(DELTA_BYTES, result.deltaBytes());
-      tally.add(COMPACTED_BYTES, result.compactedBytes());
-      stack.addAll(result.stack());
+    ExecutorService writers =
+        Executors.newFixedThreadPool(FILES_AT_ONCE, Pools.daemons("segment-writer"));
+    try {
+      for (Compactor.Result result :
+          Pools.runAll(FAMILIES, byFamily((EpochShard) shard, writers))) {
+        tally.add(DELTA_BYTES, result.deltaBytes());
+        tally.add(COMPACTED_BYTES, result.compactedBytes());
+        stack.addAll(result.stack());
+      }
+    } finally {
+      writers.shutdownNow();
     }
     ByteWriter note = new ByteWriter();
     Segment.write(stack, note);
     tally.note(note.toBytes());
   }
 
-  private List<Callable<Compactor.Result>> byFamily(EpochShard rows) {
+  private List<Callable<Compactor.Result>> byFamily(EpochShard rows, ExecutorService writers) {
     SegmentFolder folder = Site.current().segments();
     List<Layer> written = rows.takeWritten();
     List<Callable<Compactor.Result>> tasks = new ArrayList<>();
     for (Family family : Family.values()) {
       Compactor compactor =
-          new Compactor(folder, epoch, limits, family, rows.sharding(), rows.index());
+          new Compactor(folder, writers, epoch, limits, family, rows.sharding(), rows.index());
       tasks.add(() -> compactor.add(rows.segments(), rows.published(), written));
     }
     return tasks;

@@ -32,8 +32,8 @@ public interface Layer {
   /** One bit for each table whose rows in older layers are all deleted. */
   long cleared();
 
-  /** The row, a tombstone, or null if this layer does not mention the key. */
-  byte[] get(int table, long key);
+  /** Null if this layer does not mention the key. */
+  Row get(int table, long key);
 
   RowCursor cursor(int table, long first, long last);
 

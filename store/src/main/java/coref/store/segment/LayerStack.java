@@ -90,17 +90,40 @@ public final class LayerStack implements Rows {
 
   @Override
   public byte[] get(Table table, long key) {
+    Assembled found = assemble(table, key);
+    return found == null ? null : found.row;
+  }
+
+  /** A row, and from how many layers it was put together. */
+  record Assembled(byte[] row, int pieces) {}
+
+  /** Null if there is no row. */
+  Assembled assemble(Table table, long key) {
     Layer[][] byStretch = columns[table.id()];
     if (byStretch == null || key < 0) {
       return null;
     }
+    byte[] patch = null;
+    int pieces = 0;
     for (Layer layer : byStretch[stretchOf(key)]) {
-      byte[] row = layer.get(table.id(), key);
-      if (row != null) {
-        return Layer.isTombstone(row) ? null : row;
+      Row found = layer.get(table.id(), key);
+      if (found != null) {
+        pieces++;
+        if (!found.isPatch()) {
+          byte[] row = Patch.apply(found.row(), patch);
+          return Layer.isTombstone(row) ? null : new Assembled(row, pieces);
+        }
+        patch = Patch.join(found.row(), patch);
       }
     }
+    requireWhole(patch == null, key);
     return null;
+  }
+
+  private static void requireWhole(boolean whole, long key) {
+    if (!whole) {
+      throw new IllegalStateException("key " + key + " has a patch, and no row beneath it");
+    }
   }
 
   @Override
@@ -112,6 +135,7 @@ public final class LayerStack implements Rows {
   public static void visit(RowCursor cursor, Visitor visitor) {
     while (cursor.next()) {
       byte[] row = cursor.row();
+      requireWhole(!cursor.isPatch(), cursor.key());
       if (!Layer.isTombstone(row) && !visitor.visit(cursor.key(), row)) {
         return;
       }
@@ -126,18 +150,23 @@ public final class LayerStack implements Rows {
    * Writes one segment that can stand for these layers in a range which each covers wholly or not
    * at all. Scratch tables are left out.
    *
-   * @param bottom whether nothing lies beneath, so that deletions need not be remembered
+   * @param beneath the layers that it will lie on. With none, deletions need not be remembered
    */
-  public void mergeInto(SegmentWriter writer, long first, long last, boolean bottom)
+  public void mergeInto(SegmentWriter writer, long first, long last, List<Layer> beneath)
       throws IOException {
+    boolean bottom = beneath.isEmpty();
+    long cleared = 0;
     for (Layer layer : layers) {
-      if (!bottom && layer.firstKey() <= first && last <= layer.lastKey()) {
-        writer.clear(layer.cleared());
-      }
+      cleared |= layer.firstKey() <= first && last <= layer.lastKey() ? layer.cleared() : 0;
     }
+    writer.clear(bottom ? 0 : cleared);
+    LayerStack older = new LayerStack(beneath);
     for (Table table : tables) {
       if (table.kind() != Table.Kind.SCRATCH) {
-        writer.write(table, cursor(table, first, last, !bottom));
+        boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
+        RowCursor rows = cursor(table, first, last, hidesOlder);
+        boolean patched = hidesOlder && table.kind() != Table.Kind.TEXT;
+        writer.write(table, patched ? new Patching(table, rows, older) : rows);
       }
     }
   }
@@ -195,6 +224,11 @@ public final class LayerStack implements Rows {
     @Override
     public byte[] row() {
       return row;
+    }
+
+    @Override
+    public boolean isPatch() {
+      return merged.isPatch();
     }
   }
 }

@@ -3,8 +3,9 @@ package coref.store.segment;
 import java.util.List;
 
 /**
- * The rows of several cursors, where the first one that has a key wins. There are about ten, so a
- * pass over an array of their keys does as well as a heap.
+ * The rows of several cursors, where the first one that has a key wins, and a patch is applied to
+ * what the next says. There are about ten, so a pass over an array of their keys does as well as a
+ * heap.
  */
 public final class MergedCursor implements RowCursor {
   /** After every key, when compared without sign. */
@@ -49,6 +50,25 @@ public final class MergedCursor implements RowCursor {
 
   @Override
   public byte[] row() {
-    return cursors[winner].row();
+    byte[] patch = null;
+    for (int i = winner; i < cursors.length; i++) {
+      if (keys[i] == key) {
+        if (!cursors[i].isPatch()) {
+          return Patch.apply(cursors[i].row(), patch);
+        }
+        patch = Patch.join(cursors[i].row(), patch);
+      }
+    }
+    return patch;
+  }
+
+  @Override
+  public boolean isPatch() {
+    for (int i = winner; i < cursors.length; i++) {
+      if (keys[i] == key && !cursors[i].isPatch()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

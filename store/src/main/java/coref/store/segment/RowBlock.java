@@ -9,13 +9,19 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** A few neighbouring rows of one table: the unit that is checked, and compressed. */
-final class RowBlock {
+final class RowBlock implements Row {
+  // A row's size is stored plus FIRST_SIZE, and the numbers below that are marks.
+  private static final int TOMBSTONE = 0;
+  private static final int PATCH = 1;
+  private static final int FIRST_SIZE = 2;
+
   private final byte[] bytes;
   private final int end;
   private long key;
   private int rowStart;
   private int rowEnd;
   private boolean tombstone;
+  private boolean patch;
 
   /** The block in this part of the bytes, whose keys all come after {@code before}. */
   RowBlock(byte[] bytes, int start, int end, long before) {
@@ -25,11 +31,14 @@ final class RowBlock {
     this.key = before;
   }
 
-  static void append(ByteWriter block, long keyGap, byte[] row) {
+  static void append(ByteWriter block, long keyGap, byte[] row, boolean patch) {
     boolean isShort = Long.numberOfTrailingZeros(keyGap) >= SHORT_KEY_ZEROS;
+    block.varint(isShort ? keyGap >>> (SHORT_KEY_ZEROS - 1) | 1 : keyGap << 1);
+    if (patch) {
+      block.varint(PATCH);
+    }
     block
-        .varint(isShort ? keyGap >>> (SHORT_KEY_ZEROS - 1) | 1 : keyGap << 1)
-        .varint(Layer.isTombstone(row) ? 0 : row.length + 1L)
+        .varint(Layer.isTombstone(row) ? TOMBSTONE : row.length + (long) FIRST_SIZE)
         .raw(row, 0, row.length);
   }
 
@@ -62,8 +71,10 @@ final class RowBlock {
     long gap = varint();
     key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
     int size = (int) varint();
-    tombstone = size == 0;
-    rowEnd = rowStart + Math.max(0, size - 1);
+    patch = size == PATCH;
+    size = patch ? (int) varint() : size;
+    tombstone = size == TOMBSTONE;
+    rowEnd = rowStart + Math.max(0, size - FIRST_SIZE);
     if (rowEnd < rowStart || rowEnd > end) {
       throw overrun();
     }
@@ -74,7 +85,13 @@ final class RowBlock {
     return key;
   }
 
-  byte[] row() {
+  @Override
+  public boolean isPatch() {
+    return patch;
+  }
+
+  @Override
+  public byte[] row() {
     return tombstone ? Layer.TOMBSTONE : Arrays.copyOfRange(bytes, rowStart, rowEnd);
   }
 

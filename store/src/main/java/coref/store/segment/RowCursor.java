@@ -3,12 +3,9 @@ package coref.store.segment;
 /**
  * Steps through rows in the order of their keys, tombstones included. It starts before the first.
  */
-public interface RowCursor {
+public interface RowCursor extends Row {
   /** Moves to the next row, and says whether there is one. */
   boolean next();
 
   long key();
-
-  /** The row, or {@link Layer#TOMBSTONE}. */
-  byte[] row();
 }

@@ -70,7 +70,7 @@ public final class SegmentReader implements Layer {
   }
 
   @Override
-  public byte[] get(int table, long key) {
+  public Row get(int table, long key) {
     return readers[table] == null ? null : readers[table].get(key);
   }
 

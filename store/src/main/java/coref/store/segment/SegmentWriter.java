@@ -25,7 +25,7 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private final Output out;
   private final boolean compressText;
@@ -53,7 +53,7 @@ public final class SegmentWriter {
     Optional<byte[]> dictionary = Optional.ofNullable(borrowed.get(table.id()));
     try (TableWriter writer = new TableWriter(out, table, compressed, dictionary)) {
       while (rows.next()) {
-        writer.add(rows.key(), rows.row());
+        writer.add(rows.key(), rows.row(), rows.isPatch());
       }
       if (!writer.isEmpty()) {
         headers.add(writer.finish());

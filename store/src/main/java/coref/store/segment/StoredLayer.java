@@ -31,7 +31,7 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   }
 
   @Override
-  public byte[] get(int table, long key) {
+  public Row get(int table, long key) {
     return copy.read(reader -> reader.get(table, key));
   }
 
@@ -67,6 +67,11 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
       @Override
       public byte[] row() {
         return rows.row();
+      }
+
+      @Override
+      public boolean isPatch() {
+        return rows.isPatch();
       }
     };
   }

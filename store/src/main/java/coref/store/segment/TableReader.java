@@ -36,7 +36,7 @@ final class TableReader {
     this.trained = TextCodec.isTrained(dictionary);
   }
 
-  byte[] get(long key) {
+  Row get(long key) {
     if (key < header.firstKey() || key > header.lastKey()) {
       return null;
     }
@@ -47,7 +47,7 @@ final class TableReader {
     RowBlock block = blockAt(index, index.find(key));
     while (block.next() && block.key() <= key) {
       if (block.key() == key) {
-        return block.row();
+        return block;
       }
     }
     return null;
@@ -194,6 +194,11 @@ final class TableReader {
     @Override
     public byte[] row() {
       return block.row();
+    }
+
+    @Override
+    public boolean isPatch() {
+      return block.isPatch();
     }
   }
 }

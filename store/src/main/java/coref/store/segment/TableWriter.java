@@ -43,7 +43,7 @@ final class TableWriter implements AutoCloseable {
     this.start = out.position();
   }
 
-  void add(long key, byte[] row) throws IOException {
+  void add(long key, byte[] row, boolean patch) throws IOException {
     if (keys.isEmpty()) {
       last = key - 1;
     }
@@ -62,7 +62,7 @@ final class TableWriter implements AutoCloseable {
     if (block.size() > 0 && block.size() + row.length > limit) {
       seal();
     }
-    RowBlock.append(block, key - last, row);
+    RowBlock.append(block, key - last, row, patch);
     keys.add(key);
     last = key;
   }

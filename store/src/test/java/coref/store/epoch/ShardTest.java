@@ -21,6 +21,7 @@ import coref.store.compaction.Compactor;
 import coref.store.segment.LayerStack;
 import coref.store.segment.ShardView;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +34,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +123,18 @@ final class ShardTest {
     return row;
   }
 
+  /** With a few bytes in the place of a few others, so that it is stored as a patch. */
+  private byte[] edited(byte[] row) {
+    int from = random.nextInt(row.length + 1);
+    int to = Math.min(row.length, from + random.nextInt(8));
+    byte[] between = row(random.nextInt(8));
+    return ByteBuffer.allocate(row.length - (to - from) + between.length)
+        .put(row, 0, from)
+        .put(between)
+        .put(row, to, row.length - to)
+        .array();
+  }
+
   private static String show(byte[] row) {
     return row == null ? null : HexFormat.of().formatHex(row);
   }
@@ -150,7 +162,8 @@ final class ShardTest {
     } else if (choice < 4000) {
       assertThat(show(shard.get(table, key))).isEqualTo(rows.get(key));
     } else {
-      byte[] row = row(random.nextInt(60));
+      byte[] old = shard.get(table, key);
+      byte[] row = old == null || random.nextInt(4) == 0 ? row(random.nextInt(160)) : edited(old);
       shard.put(table, key, row);
       rows.put(key, show(row));
     }
@@ -212,6 +225,22 @@ final class ShardTest {
   }
 
   @Test
+  void smallChangesToLargeRowsWriteLittleAndLeaveEachRowInFewPieces() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
+    epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(1000))));
+    long whole = storedBytes();
+    Consumer<Shard> edit =
+        shard ->
+            LongStream.of(keys).forEach(k -> shard.put(PACKED, k, edited(shard.get(PACKED, k))));
+    epoch(1, unmerged, edit);
+    epoch(1, unmerged, edit);
+    assertThat(storedBytes()).isLessThan(whole * 11 / 10);
+    epoch(1, unmerged, edit);
+    assertThat(storedBytes()).as("with the rows written anew").isGreaterThan(2 * whole);
+  }
+
+  @Test
   void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
     Table keys = Tables.of(0).keys();
     for (int i = 0; i < 2; i++) {
@@ -246,8 +275,7 @@ final class ShardTest {
         Compactor.Limits limits = new Compactor.Limits(1, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
         Stage fill =
             (own, mail, tally) ->
-                LongStream.range(0, rows)
-                    .forEach(i -> own.put(PACKED, first + i * step, new byte[100]));
+                LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
         Writes writes =
             new ShardTask(fill, sharding, shard, stack)
                 .run(local.site, List.of(), List.of())
@@ -267,12 +295,7 @@ final class ShardTest {
   }
 
   private long storedBytes() {
-    return manifest.segments().get(SHARD).stream()
-        .collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max))
-        .values()
-        .stream()
-        .mapToLong(Long::longValue)
-        .sum();
+    return Segment.bytesOf(manifest.segments().get(SHARD));
   }
 
   @Test

@@ -102,8 +102,8 @@ final class SegmentTest {
         SegmentReader reader = SegmentReader.of(write(rows));
         for (Table table : List.of(TEXT, PACKED)) {
           for (long key : rows.keySet()) {
-            assertThat(show(reader.get(table.id(), key))).isEqualTo(show(rows.get(key)));
-            assertThat(show(reader.get(table.id(), key ^ 1))).isEqualTo(show(rows.get(key ^ 1)));
+            assertThat(show(get(reader, table.id(), key))).isEqualTo(show(rows.get(key)));
+            assertThat(show(get(reader, table.id(), key ^ 1))).isEqualTo(show(rows.get(key ^ 1)));
           }
           assertThat(show(reader.cursor(table.id(), 0, Long.MAX_VALUE)))
               .isEqualTo(show(cursor(rows)));
@@ -127,8 +127,8 @@ final class SegmentTest {
     SegmentReader reader = SegmentReader.of(write(rows));
     rows.forEach(
         (key, row) -> {
-          assertThat(Arrays.equals(reader.get(TEXT.id(), key), row)).isTrue();
-          assertThat(Arrays.equals(reader.get(PACKED.id(), key), row)).isTrue();
+          assertThat(Arrays.equals(get(reader, TEXT.id(), key), row)).isTrue();
+          assertThat(Arrays.equals(get(reader, PACKED.id(), key), row)).isTrue();
         });
   }
 
@@ -159,7 +159,7 @@ final class SegmentTest {
     SegmentReader borrower = SegmentReader.of(out.toByteArray());
     assertThat(borrower.trainedDictionary(TEXT.id()).orElseThrow())
         .isEqualTo(large.trainedDictionary(TEXT.id()).orElseThrow());
-    rows.forEach((key, row) -> requireSame(borrower.get(TEXT.id(), key), row));
+    rows.forEach((key, row) -> requireSame(get(borrower, TEXT.id(), key), row));
   }
 
   @Test
@@ -191,7 +191,7 @@ final class SegmentTest {
           SegmentReader reader = SegmentReader.of(damaged);
           for (Table table : List.of(TEXT, PACKED)) {
             rows.forEach(
-                (key, row) -> unlessCorrupt(() -> requireSame(reader.get(table.id(), key), row)));
+                (key, row) -> unlessCorrupt(() -> requireSame(get(reader, table.id(), key), row)));
             unlessCorrupt(
                 () -> {
                   RowCursor cursor = reader.cursor(table.id(), 0, Long.MAX_VALUE);
@@ -217,5 +217,10 @@ final class SegmentTest {
     } catch (CorruptSegmentException expected) {
       // An error is a fair outcome.
     }
+  }
+
+  private static byte[] get(SegmentReader reader, int table, long key) {
+    Row found = reader.get(table, key);
+    return found == null ? null : found.row();
   }
 }

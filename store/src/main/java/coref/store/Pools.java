@@ -1,4 +1,4 @@
-package coref.store.epoch;
+package coref.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,10 +15,10 @@ import java.util.concurrent.ThreadFactory;
  * Runs tasks on other threads as if the caller ran them: it gets their failures, and they its
  * interrupt.
  */
-final class Parallel {
-  private Parallel() {}
+public final class Pools {
+  private Pools() {}
 
-  static ThreadFactory daemons(String name) {
+  public static ThreadFactory daemons(String name) {
     return task -> {
       Thread thread = new Thread(task, name);
       thread.setDaemon(true);
@@ -26,7 +26,7 @@ final class Parallel {
     };
   }
 
-  static <T> List<T> runAll(ExecutorService pool, List<Callable<T>> tasks) {
+  public static <T> List<T> runAll(ExecutorService pool, List<Callable<T>> tasks) {
     try {
       List<T> results = new ArrayList<>();
       for (Future<T> result : pool.invokeAll(tasks)) {
