@@ -28,8 +28,14 @@ public final class FieldValues {
   /** But a word of a text keeps at least this share of its worth, however long the text is. */
   private static final double WORDS = 0.25;
 
-  /** In nats: a value that more than some seven entities have is common. */
+  /** In nats: a value that more than some seven entities have is crowded. */
   private static final double FEW = 2;
+
+  /**
+   * In nats: a crowded value is common too, unless it is rarer than this. Among a billion entities
+   * every street has its crowd, and still two namesakes seldom share one.
+   */
+  private static final double SELDOM = 10;
 
   private static final int MOST_TOKENS = 48;
 
@@ -122,7 +128,7 @@ public final class FieldValues {
     return together / apart;
   }
 
-  private void addTo(LongArrayList entries, double independent, double commonBelow) {
+  private void addTo(LongArrayList entries, double independent, double crowdedBelow) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
     miss = Value.units(miss) >= LIGHTEST ? miss : 0;
@@ -133,7 +139,9 @@ public final class FieldValues {
     for (int t = 0; t < tokens.length; t++) {
       int weight = evidence[t] == 0 ? 0 : Value.units(perNat * evidence[t]);
       if (weight >= LIGHTEST) {
-        entries.add((long) Token.ofValue(tokens[t], rarities[t] < commonBelow) << 32 | weight);
+        boolean crowded = rarities[t] < crowdedBelow;
+        int token = Token.ofValue(tokens[t], crowded, crowded && rarities[t] < SELDOM);
+        entries.add((long) token << 32 | weight);
       }
     }
   }

@@ -18,7 +18,7 @@ public record Keys(
   private static final int TOKENS = 4;
 
   /** In a vast corpus fewer of a name's keys are of use, and further values take their place. */
-  private static final int MOST_TOKENS = 6;
+  private static final int MOST_TOKENS = 8;
 
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
@@ -65,14 +65,15 @@ public record Keys(
     }
     if (birthDate != null) {
       long with = isRare(birthDate.nats(), weights) ? 0 : named.other;
-      keys.add(Kind.DATE.key(birthDate.month(), named.clan, weights));
+      keys.add(
+          Kind.DATE.key(birthDate.month(), named.crowded ? named.clanKey : named.clan, weights));
       keys.add(Kind.DATE.key(birthDate.fingerprint, with, weights));
     }
     int first = named.crowded ? tokens.length : Math.min(TOKENS, tokens.length);
     for (int t = 0; t < first; t++) {
-      keys.add(Kind.VALUE.key(tokens[t], Token.isCommon(tokens[t]) ? named.clan : 0, weights));
+      keys.add(Kind.VALUE.key(tokens[t], Token.isCrowded(tokens[t]) ? named.clan : 0, weights));
     }
-    if (tokens.length > 0 && Token.isCommon(tokens[0])) {
+    if (tokens.length > 0 && Token.isCrowded(tokens[0])) {
       keys.add(Kind.VALUE.key(tokens[0], 0, weights));
     }
     for (long key : named.rareWordKeys) {
@@ -80,7 +81,7 @@ public record Keys(
     }
     keys.add(named.beginningKey);
     for (int t = 0; t < first; t++) {
-      if (Token.isCommon(tokens[t])) {
+      if (Token.isCrowded(tokens[t])) {
         keys.add(Kind.VALUE.key(tokens[t], named.other, weights));
       }
     }

@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
-  /** In nats: a key that more than some fifty entities hold hardly ever finds the right one. */
-  private static final double CROWDED = 4;
+  /** In nats: where more than some seven entities hold a name's key, a value makes a better one. */
+  private static final double CROWDED = 2;
 
   final Weights weights;
   final long wholeKey;
