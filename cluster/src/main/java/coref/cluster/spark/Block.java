@@ -8,11 +8,12 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * One partition of the shuffle file that a task left.
+ * Some consecutive partitions of the shuffle file that a task left.
  *
  * @param task its number, which no other task of this driver has
+ * @param first like the last, a partition that is not empty
  */
-record Block(Holder holder, long task, int partition) {
+record Block(Holder holder, long task, int first, int last) {
 
   /** An executor, and where it serves its blocks. */
   record Holder(String executor, String host, int port) implements Serializable {}
@@ -22,7 +23,7 @@ record Block(Holder holder, long task, int partition) {
     ByteWriter out = new ByteWriter();
     for (Block block : blocks) {
       out.string(block.holder.executor).string(block.holder.host).varint(block.holder.port);
-      out.varint(block.task).varint(block.partition);
+      out.varint(block.task).varint(block.first).varint(block.last - block.first);
     }
     return out.toBytes();
   }
@@ -31,7 +32,9 @@ record Block(Holder holder, long task, int partition) {
     List<Block> blocks = new ArrayList<>();
     for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       Holder holder = new Holder(in.string(), in.string(), in.count());
-      blocks.add(new Block(holder, in.varint(), in.count()));
+      long task = in.varint();
+      int first = in.count();
+      blocks.add(new Block(holder, task, first, first + in.count()));
     }
     return blocks;
   }

@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Runners;
 import java.io.IOException;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,9 +37,15 @@ final class Crew {
   /** All that decides where tasks run. While it lasts, they stay where their rows are cached. */
   private record Situation(
       Placement placement, NavigableMap<String, Seat> fit, Map<String, Double> costs) {
-    List<List<Seat>> assign() {
-      List<List<String>> candidates =
-          IntStream.range(0, placement.shards()).mapToObj(this::candidates).toList();
+    /** Shards stay with their runners in the last assignment as far as the balance allows. */
+    List<List<Seat>> assign(List<List<Seat>> last) {
+      List<List<String>> candidates = new ArrayList<>();
+      for (int shard = 0; shard < placement.shards(); shard++) {
+        List<String> nodes = candidates(shard);
+        boolean second =
+            last.size() == placement.shards() && nodes.indexOf(last.get(shard).get(0).node) > 0;
+        candidates.add(second ? Lists.reverse(nodes) : nodes);
+      }
       return Runners.balance(candidates, costs::get).stream()
           .map(nodes -> nodes.stream().map(fit::get).toList())
           .toList();
@@ -65,7 +72,7 @@ final class Crew {
   private final Set<String> unreachable = new HashSet<>();
   private long changedAt;
   private Situation situation;
-  private List<List<Seat>> assignment;
+  private List<List<Seat>> assignment = List.of();
 
   /**
    * A crew of none.
@@ -190,7 +197,7 @@ final class Crew {
     Situation now = new Situation(placement.get(), fit, costs);
     if (!now.equals(situation)) {
       situation = now;
-      assignment = now.assign();
+      assignment = now.assign(assignment);
     }
     return assignment;
   }

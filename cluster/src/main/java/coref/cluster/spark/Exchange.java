@@ -93,7 +93,7 @@ final class Exchange {
   void keep(int partition, Writes writes) {
     if (!writes.isEmpty()) {
       partitions.put(partition, List.of(writes.bytes()));
-      cache.put(new Block(files.holder(), task, partition), writes);
+      cache.put(new Block(files.holder(), task, partition, partition), writes);
     }
   }
 

@@ -1,7 +1,8 @@
 package coref.cluster.spark;
 
-import static java.util.stream.Collectors.partitioningBy;
-
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import coref.inference.stage.Stage;
 import coref.model.ByteWriter;
 import coref.store.Manifest;
@@ -9,11 +10,7 @@ import coref.store.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -25,29 +22,24 @@ import java.util.stream.IntStream;
  * lineage could only repeat whole tasks, and no other node has the files of all of a task's shards.
  */
 final class Lineage {
-  /**
-   * Where a stage's mail comes from.
-   *
-   * @param stage the one before, or null
-   * @param straight its shards that send in one hop
-   * @param relay the step that passes on the others' mail, or null
-   */
-  private record Source(Step stage, List<Integer> straight, Step relay) {}
-
   private final Plan plan;
   private final Routes routes;
   private final List<byte[]> segments;
-  private final int[] firstShardOf;
+  private final int[] partitionOf;
+  private final ListMultimap<Integer, Integer> shardsOf = ArrayListMultimap.create();
   private final List<Step> steps = new ArrayList<>();
-  private final Map<Step, Source> sources = new HashMap<>();
+
+  // So many steps are known to be complete with these executors.
+  private int complete;
+  private Set<String> completeWith = Set.of();
 
   Lineage(Manifest base, Plan plan) {
     this.plan = plan;
     this.routes = plan.routes();
     this.segments = base.segments().stream().map(Lineage::pack).toList();
-    this.firstShardOf = new int[routes.bundles()];
-    for (int shard = routes.shards() - 1; shard >= 0; shard--) {
-      firstShardOf[routes.bundleOf()[shard]] = shard;
+    this.partitionOf = routes.partitions();
+    for (int shard = 0; shard < routes.shards(); shard++) {
+      shardsOf.put((int) routes.bundleOf()[shard], shard);
     }
   }
 
@@ -63,87 +55,117 @@ final class Lineage {
 
   /** Adds a stage, after a relay if it has mail to come in two hops. */
   Step extend(Stage stage) {
-    Step next = new Step(new Work.RunStage(stage, routes), routes.shards());
-    if (steps.isEmpty()) {
-      sources.put(next, new Source(null, List.of(), null));
-    } else {
-      Step last = steps.get(steps.size() - 1);
-      Map<Boolean, List<Integer>> byRelay =
-          IntStream.range(0, routes.shards())
-              .filter(shard -> last.output(shard).outcome().bytesSent() > 0)
-              .boxed()
-              .collect(partitioningBy(shard -> routes.isRelayed(last.output(shard).outcome())));
-      Step relay = null;
-      if (!byRelay.get(true).isEmpty()) {
-        relay = new Step(new Work.Relay(routes), routes.bundles());
-        steps.add(relay);
-      }
-      sources.put(next, new Source(last, byRelay.get(false), relay));
+    if (!steps.isEmpty() && needsRelay(steps.get(steps.size() - 1))) {
+      steps.add(new Step(new Work.Relay(routes), routes.bundles()));
     }
+    Step next = new Step(new Work.RunStage(stage, routes), routes.shards());
     steps.add(next);
     return next;
   }
 
+  private boolean needsRelay(Step stage) {
+    return IntStream.range(0, routes.shards())
+        .anyMatch(shard -> routes.isRelayed(stage.output(shard).outcome()));
+  }
+
   /** The earliest step that has to run, if these executors are all that can hand over blocks. */
   Step firstIncomplete(Set<String> executors) {
-    return steps.stream()
-        .filter(step -> !step.missing(executors).isEmpty())
-        .findFirst()
-        .orElseThrow();
+    if (!executors.equals(completeWith)) {
+      completeWith = executors;
+      complete = 0;
+    }
+    while (steps.get(complete).isComplete(executors)) {
+      complete++;
+    }
+    return steps.get(complete);
   }
 
   /** The shard whose nodes run a part. A relay goes with the first shard of its bundle. */
   int shardOf(Step step, int part) {
-    return step.work() instanceof Work.Relay ? firstShardOf[part] : part;
+    return step.work() instanceof Work.Relay ? shardsOf.get(part).get(0) : part;
   }
 
   /** Parts that come together in this order share their blocks. */
   Comparator<Integer> byBundle(Step step) {
-    return Comparator.comparingInt(part -> routes.bundleOf()[shardOf(step, part)]);
+    return Comparator.comparingInt(part -> partitionOf[shardOf(step, part)]);
   }
 
   Order order(Step step, List<Integer> parts, Duration patience) {
     int index = steps.indexOf(step);
-    Set<Block> mail = new LinkedHashSet<>();
+    List<Block> mail = new ArrayList<>();
     List<Order.Rows> rows = new ArrayList<>();
-    if (step.work() instanceof Work.Relay relay) {
-      for (int part : parts) {
-        collect(
-            steps.get(index - 1), relay.senders(part), routes.bundles() + routes.row(part), mail);
-      }
-    } else {
-      parts.stream()
-          .mapToInt(shard -> routes.bundleOf()[shard])
-          .distinct()
-          .forEach(bundle -> collect(sources.get(step), bundle, mail));
-      parts.forEach(shard -> rows.add(new Order.Rows(segments.get(shard), writes(index, shard))));
+    if (step.work() instanceof Work.Relay) {
+      parts.forEach(relay -> collectForRelay(steps.get(index - 1), relay, mail));
+      // Two relays of one row can have senders that ran in the same task.
+      return new Order(List.copyOf(parts), Block.pack(Set.copyOf(mail)), List.of(), patience);
     }
+    for (int from = 0, to; index > 0 && from < parts.size(); from = to + 1) {
+      for (to = from; to + 1 < parts.size() && follows(parts.get(to), parts.get(to + 1)); ) {
+        to++;
+      }
+      collectForShards(index, parts.get(from), parts.get(to), mail);
+    }
+    parts.forEach(shard -> rows.add(new Order.Rows(segments.get(shard), writes(index, shard))));
     return new Order(List.copyOf(parts), Block.pack(mail), rows, patience);
   }
 
-  private void collect(Source source, int bundle, Set<Block> blocks) {
-    collect(source.stage, source.straight.stream().mapToInt(shard -> shard), bundle, blocks);
-    if (source.relay != null) {
-      collect(source.relay, routes.members(routes.row(bundle)), routes.column(bundle), blocks);
-    }
+  private boolean follows(int shard, int next) {
+    return partitionOf[next] == partitionOf[shard] + 1
+        && routes.bundleOf()[next] == routes.bundleOf()[shard];
   }
 
-  private static void collect(Step step, IntStream senders, int partition, Set<Block> blocks) {
-    senders
-        .mapToObj(sender -> step.output(sender).task().block(partition))
-        .filter(Objects::nonNull)
-        .forEach(blocks::add);
+  private void collectForRelay(Step stage, int relay, List<Block> blocks) {
+    IntStream senders =
+        routes
+            .senders(relay)
+            .flatMap(bundle -> shardsOf.get(bundle).stream().mapToInt(shard -> shard));
+    int partition = routes.relayPartition(routes.row(relay));
+    collect(stage.tasksOf(senders), partition, partition, blocks);
+  }
+
+  /** The mail to the shards of one bundle, from the first to the last. */
+  private void collectForShards(int index, int first, int last, List<Block> blocks) {
+    Step before = steps.get(index - 1);
+    if (before.work() instanceof Work.Relay) {
+      IntStream relays = routes.members(routes.row(routes.bundleOf()[first]));
+      collect(before.tasksOf(relays), partitionOf[first], partitionOf[last], blocks);
+      before = steps.get(index - 2);
+    }
+    collect(before.tasks(), partitionOf[first], partitionOf[last], blocks);
+  }
+
+  private static void collect(List<Reply.Done> tasks, int first, int last, List<Block> blocks) {
+    for (Reply.Done task : tasks) {
+      Block block = task.block(first, last);
+      if (block != null) {
+        blocks.add(block);
+      }
+    }
   }
 
   private byte[] writes(int before, int shard) {
     List<Block> blocks = new ArrayList<>();
     for (Step step : steps.subList(0, before)) {
-      if (step.work() instanceof Work.RunStage stage
-          && step.output(shard).outcome().bytesWritten() > 0) {
-        Step.Output output = step.output(shard);
-        blocks.add(output.task().block(stage.writesPartition(output.place())));
+      if (step.work() instanceof Work.RunStage && step.output(shard).outcome().bytesWritten() > 0) {
+        int partition = routes.writesPartition(step.output(shard).place());
+        blocks.add(step.output(shard).task().block(partition, partition));
       }
     }
     return Block.pack(blocks);
+  }
+
+  /** How much an executor has to fetch of a shard's writes: those since it last ran the shard. */
+  long bytesToFetch(Step next, int shard, String executor) {
+    long bytes = 0;
+    for (Step step : Lists.reverse(steps.subList(0, steps.indexOf(next)))) {
+      if (step.work() instanceof Work.RunStage) {
+        Step.Output output = step.output(shard);
+        if (output.task().holder().executor().equals(executor)) {
+          break;
+        }
+        bytes += output.outcome().bytesWritten();
+      }
+    }
+    return bytes;
   }
 }

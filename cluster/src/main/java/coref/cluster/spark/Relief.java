@@ -12,8 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Finds work for the cores that wait at a barrier, in the tasks that they wait for.
@@ -31,25 +29,31 @@ final class Relief {
   private static final double AWAY_FACTOR = 1.2;
 
   /** Less than this is not worth the messages, and the block more for every next task. */
-  private static final long LEAST_GAIN_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LEAST_GAIN_NANOS = Duration.ofMillis(60).toNanos();
+
+  /** Both ends' time for a byte, on the slowest network that we have measured. */
+  private static final double NANOS_A_BYTE = 20;
+
+  /** What it takes to know of the cluster. */
+  interface Helpers {
+    /** Those that may be given a part. */
+    List<Seat> of(int part);
+
+    double pace(Seat seat);
+
+    long bytesToFetch(int shard, Seat seat);
+  }
 
   private final List<Running> live;
-  private final IntFunction<List<Seat>> seatsOf;
-  private final ToDoubleFunction<Seat> pace;
+  private final Helpers helpers;
   private final long now;
   private final Multiset<Seat> busy;
   private final Map<Integer, Seat> given = new LinkedHashMap<>();
 
-  /**
-   * For one look at the tasks of a step.
-   *
-   * @param seatsOf those that may be given a part
-   */
-  Relief(
-      List<Running> live, IntFunction<List<Seat>> seatsOf, ToDoubleFunction<Seat> pace, long now) {
+  /** For one look at the tasks of a step. */
+  Relief(List<Running> live, Helpers helpers, long now) {
     this.live = live;
-    this.seatsOf = seatsOf;
-    this.pace = pace;
+    this.helpers = helpers;
     this.now = now;
     this.busy = HashMultiset.create(Lists.transform(live, task -> task.seat));
   }
@@ -73,7 +77,7 @@ final class Relief {
       for (int shard : List.copyOf(Lists.reverse(task.ahead()))) {
         long left = task.nanosLeft(now, typical.shard());
         free(shard)
-            .filter(seat -> nanosAway(seat, typical) + LEAST_GAIN_NANOS < left)
+            .filter(seat -> nanosAway(shard, seat, typical) + LEAST_GAIN_NANOS < left)
             .ifPresent(
                 seat -> {
                   task.skip(shard);
@@ -84,8 +88,9 @@ final class Relief {
     }
   }
 
-  private double nanosAway(Seat seat, Timings typical) {
-    return typical.overhead() + AWAY_FACTOR * pace.applyAsDouble(seat) * typical.shard();
+  private double nanosAway(int shard, Seat seat, Timings typical) {
+    double own = typical.overhead() / 2.0 + AWAY_FACTOR * typical.shard();
+    return helpers.pace(seat) * own + NANOS_A_BYTE * helpers.bytesToFetch(shard, seat);
   }
 
   private void backUp(Timings typical) {
@@ -105,6 +110,6 @@ final class Relief {
   }
 
   private Optional<Seat> free(int part) {
-    return seatsOf.apply(part).stream().filter(seat -> busy.count(seat) < seat.cores()).findFirst();
+    return helpers.of(part).stream().filter(seat -> busy.count(seat) < seat.cores()).findFirst();
   }
 }

@@ -21,9 +21,12 @@ sealed interface Reply extends Serializable {
       Block.Holder holder, long task, BitSet filled, List<Outcome> outcomes, long exchangeNanos)
       implements Reply {
 
-    /** Null if the partition is empty. */
-    Block block(int partition) {
-      return filled.get(partition) ? new Block(holder, task, partition) : null;
+    /** Null if all of these partitions are empty. */
+    Block block(int first, int last) {
+      int from = filled.nextSetBit(first);
+      return from < 0 || from > last
+          ? null
+          : new Block(holder, task, from, filled.previousSetBit(last));
     }
   }
 

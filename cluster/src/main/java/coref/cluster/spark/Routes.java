@@ -1,6 +1,7 @@
 package coref.cluster.spark;
 
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -45,6 +46,30 @@ record Routes(char[] bundleOf, int bundles, int rows, long straightBytes) implem
     return bundleOf.length;
   }
 
+  /** For each shard, the partition that holds the mail to it. A bundle's are one block. */
+  int[] partitions() {
+    int[] next = new int[bundles + 1];
+    for (char bundle : bundleOf) {
+      next[bundle + 1]++;
+    }
+    for (int bundle = 1; bundle < bundles; bundle++) {
+      next[bundle] += next[bundle - 1];
+    }
+    int[] partitions = new int[shards()];
+    Arrays.setAll(partitions, shard -> next[bundleOf[shard]]++);
+    return partitions;
+  }
+
+  /** The partition that holds the mail for the relay in a row. */
+  int relayPartition(int row) {
+    return shards() + row;
+  }
+
+  /** The partition that holds the writes of a task's first, second ... shard. */
+  int writesPartition(int place) {
+    return shards() + rows + place;
+  }
+
   /** It depends on the shard alone, so a shard that runs again takes the same way. */
   boolean isRelayed(Outcome shard) {
     return shard.bytesSent() > 0 && shard.bytesSent() < straightBytes;
@@ -52,10 +77,6 @@ record Routes(char[] bundleOf, int bundles, int rows, long straightBytes) implem
 
   int row(int bundle) {
     return bundle % rows;
-  }
-
-  int column(int bundle) {
-    return bundle / rows;
   }
 
   /** The bundles of a row. */
@@ -66,6 +87,14 @@ record Routes(char[] bundleOf, int bundles, int rows, long straightBytes) implem
   /** The relay that passes on a bundle's mail to a row. */
   int relay(int sender, int row) {
     return (int) ((long) sender * width(row) / bundles) * rows + row;
+  }
+
+  /** The bundles whose mail passes through a relay. */
+  IntStream senders(int relay) {
+    int width = width(row(relay));
+    int column = relay / rows;
+    return IntStream.range(
+        (column * bundles + width - 1) / width, ((column + 1) * bundles + width - 1) / width);
   }
 
   private int width(int row) {

@@ -19,7 +19,7 @@ import org.apache.spark.util.RpcUtils;
  */
 final class Shift {
   /** A task that is done sooner tells nothing of its progress, since no other node could help. */
-  private static final long BRIEF_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long BRIEF_NANOS = Duration.ofMillis(60).toNanos();
 
   /** The first message to the driver. */
   record Ready(long shift, Crew.Seat seat, RpcEndpointRef inbox) implements Serializable {}

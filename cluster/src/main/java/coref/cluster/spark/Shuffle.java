@@ -32,7 +32,7 @@ interface Shuffle {
       throws IOException;
 
   /**
-   * Hands each block to the reader, on this thread, in any order.
+   * Hands each partition of these blocks to the reader, on this thread, in any order.
    *
    * @param patience how long to wait for the next block
    */

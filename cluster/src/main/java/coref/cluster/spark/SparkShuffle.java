@@ -3,11 +3,13 @@ package coref.cluster.spark;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import coref.cluster.spark.Block.Holder;
 import coref.store.DiskReserve;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -23,21 +25,17 @@ import java.util.SortedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
-import java.util.zip.CRC32C;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
+import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManager;
 import org.apache.spark.storage.BlockManagerId;
-import org.apache.spark.storage.ShuffleBlockId;
+import org.apache.spark.storage.ShuffleBlockBatchId;
 import scala.Option;
 
-/**
- * Spark's shuffle files and its transfer service, with one request for each other executor. Each
- * block ends in a CRC-32C: a mention's text passes through here, and what is stored then replaces
- * the log's copy.
- */
+/** Spark's shuffle files and its transfer service, with one request for each other executor. */
 final class SparkShuffle implements Shuffle {
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -77,18 +75,14 @@ final class SparkShuffle implements Shuffle {
   public void write(int shuffle, long task, SortedMap<Integer, List<byte[]>> partitions)
       throws IOException {
     long[] lengths = new long[partitions.lastKey() + 1];
-    long total = 0;
-    for (var partition : partitions.entrySet()) {
-      lengths[partition.getKey()] =
-          partition.getValue().stream().mapToLong(p -> p.length).sum() + Integer.BYTES;
-      total += lengths[partition.getKey()];
-    }
+    long total = partitions.values().stream().flatMap(List::stream).mapToLong(p -> p.length).sum();
     File file = resolver.createTempFile(resolver.getDataFile(shuffle, task));
     try {
       DiskReserve.require(file.toPath().getParent(), total);
       try (OutputStream out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES)) {
-        for (List<byte[]> pieces : partitions.values()) {
-          writeBlock(pieces, out);
+        Frames frames = new Frames(out);
+        for (var partition : partitions.entrySet()) {
+          lengths[partition.getKey()] = frames.write(partition.getKey(), partition.getValue());
         }
       }
       commit(shuffle, task, lengths, file);
@@ -114,19 +108,19 @@ final class SparkShuffle implements Shuffle {
     List<Block> own = byHolder.containsKey(holder) ? byHolder.remove(holder) : List.of();
     Map<String, Block> awaited = new HashMap<>();
     Listener listener = new Listener();
-    for (var from : byHolder.entrySet()) {
-      List<String> names = new ArrayList<>();
-      for (Block block : from.getValue()) {
-        names.add(idOf(shuffle, block).name());
-        awaited.put(names.get(names.size() - 1), block);
-      }
+    for (List<Block> request : requests(byHolder.values())) {
+      request.forEach(block -> awaited.put(idOf(shuffle, block).name(), block));
       // Connecting can take seconds, so a task does not try one dead executor after another.
       if (!listener.hasFailed) {
-        request(from.getKey(), names, listener);
+        request(
+            request.get(0).holder(),
+            Lists.transform(request, block -> idOf(shuffle, block).name()),
+            listener);
       }
     }
     for (Block block : own) {
-      reader.accept(block, bytesOf(resolver.getBlockData(idOf(shuffle, block), Option.empty())));
+      byte[] frames = bytesOf(resolver.getBlockData(idOf(shuffle, block), Option.empty()));
+      Frames.read(block, frames, partition -> reader.accept(block, partition));
     }
     while (!awaited.isEmpty()) {
       Arrival arrival = listener.arrivals.poll(patience.toMillis(), MILLISECONDS);
@@ -137,8 +131,24 @@ final class SparkShuffle implements Shuffle {
       if (arrival.failure != null) {
         throw new UndeliveredException(awaited.get(arrival.name), arrival.failure.toString());
       }
-      reader.accept(awaited.remove(arrival.name), arrival.bytes);
+      Block block = awaited.remove(arrival.name);
+      try {
+        Frames.read(block, arrival.bytes, partition -> reader.accept(block, partition));
+      } catch (IOException e) {
+        throw new UndeliveredException(block, e.getMessage());
+      }
     }
+  }
+
+  /** One for each holder, as a rule. But Spark takes only one block of a file in a request. */
+  private static Collection<List<Block>> requests(Collection<List<Block>> byHolder) {
+    List<List<Block>> requests = new ArrayList<>();
+    for (List<Block> blocks : byHolder) {
+      Multiset<Long> files = HashMultiset.create();
+      requests.addAll(
+          blocks.stream().collect(groupingBy(block -> files.add(block.task(), 1))).values());
+    }
+    return requests;
   }
 
   private void request(Holder from, List<String> names, Listener listener) {
@@ -153,28 +163,14 @@ final class SparkShuffle implements Shuffle {
             null);
   }
 
-  private static ShuffleBlockId idOf(int shuffle, Block block) {
-    return new ShuffleBlockId(shuffle, block.task(), block.partition());
+  private static BlockId idOf(int shuffle, Block block) {
+    return new ShuffleBlockBatchId(shuffle, block.task(), block.first(), block.last() + 1);
   }
 
-  static void writeBlock(List<byte[]> pieces, OutputStream out) throws IOException {
-    CRC32C checksum = new CRC32C();
-    for (byte[] piece : pieces) {
-      checksum.update(piece);
-      out.write(piece);
-    }
-    new DataOutputStream(out).writeInt((int) checksum.getValue());
-  }
-
-  static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
-    byte[] bytes = new byte[Math.toIntExact(Math.max(0, buffer.size() - Integer.BYTES))];
+  private static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(buffer.size())];
     try (DataInputStream in = new DataInputStream(buffer.createInputStream())) {
       in.readFully(bytes);
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes);
-      if (in.readInt() != (int) checksum.getValue()) {
-        throw new IOException("A block of " + bytes.length + " bytes is damaged");
-      }
     }
     return bytes;
   }

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,15 +116,27 @@ final class StageRunner {
 
   private void relieve(
       Step step, List<Running> live, List<List<Seat>> seats, Set<String> reachable) {
-    IntFunction<List<Seat>> seatsOf =
-        part -> {
-          int shard = lineage.shardOf(step, part);
-          return step.isMissing(part, reachable) && !failedOn.containsKey(shard)
-              ? seats.get(shard)
-              : List.of();
+    Relief.Helpers helpers =
+        new Relief.Helpers() {
+          @Override
+          public List<Seat> of(int part) {
+            int shard = lineage.shardOf(step, part);
+            return step.isMissing(part, reachable) && !failedOn.containsKey(shard)
+                ? seats.get(shard)
+                : List.of();
+          }
+
+          @Override
+          public double pace(Seat seat) {
+            return crew.pace(seat);
+          }
+
+          @Override
+          public long bytesToFetch(int shard, Seat seat) {
+            return lineage.bytesToFetch(step, shard, seat.executor());
+          }
         };
-    Map<Integer, Seat> given =
-        new Relief(live, seatsOf, crew::pace, System.nanoTime()).find(tasks.done(step));
+    Map<Integer, Seat> given = new Relief(live, helpers, System.nanoTime()).find(tasks.done(step));
     launch(step, List.copyOf(given.keySet()), given::get, live);
   }
 
@@ -167,7 +178,7 @@ final class StageRunner {
       crew.observe(Timings.nanosAShard(tasks.done(stage), tasks.of(stage), System.nanoTime()));
     }
     // Also the work for an executor that was silent, and is heard again.
-    tasks.steps().stream().filter(step -> step.missing(reachable).isEmpty()).forEach(tasks::cancel);
+    tasks.steps().stream().filter(step -> step.isComplete(reachable)).forEach(tasks::cancel);
     if (trouble != null) {
       throw new IOException(trouble);
     }

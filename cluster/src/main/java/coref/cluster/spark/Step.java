@@ -1,7 +1,9 @@
 package coref.cluster.spark;
 
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ final class Step {
 
   private final Work work;
   private final Output[] outputs;
+  private List<Reply.Done> tasks;
 
   Step(Work work, int parts) {
     this.work = work;
@@ -31,6 +34,20 @@ final class Step {
     return outputs[part];
   }
 
+  /** Those that hold the outputs, once it has run. */
+  List<Reply.Done> tasks() {
+    if (tasks == null) {
+      tasks = tasksOf(IntStream.range(0, outputs.length));
+    }
+    return tasks;
+  }
+
+  List<Reply.Done> tasksOf(IntStream parts) {
+    Map<Long, Reply.Done> byNumber = new LinkedHashMap<>();
+    parts.forEach(part -> byNumber.put(outputs[part].task.task(), outputs[part].task));
+    return List.copyOf(byNumber.values());
+  }
+
   /** Whether every part has run, although its output may have been lost since. */
   boolean hasRun() {
     return Arrays.stream(outputs).allMatch(Objects::nonNull);
@@ -42,6 +59,10 @@ final class Step {
         .filter(part -> isMissing(part, executors))
         .boxed()
         .toList();
+  }
+
+  boolean isComplete(Set<String> executors) {
+    return hasRun() && missing(executors).isEmpty();
   }
 
   boolean isMissing(int part, Set<String> executors) {
@@ -67,6 +88,7 @@ final class Step {
       }
       if (isMissing(part, executors)) {
         outputs[part] = output;
+        tasks = null;
       }
     }
   }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** What the tasks of one step do on their executors. */
 sealed interface Work extends Serializable {
@@ -27,25 +26,18 @@ sealed interface Work extends Serializable {
   List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
       throws IOException, InterruptedException;
 
-  /**
-   * A stage. Its shuffle file has a partition for the mail to each bundle, then one for the relay
-   * in each row, and then one for the writes of each of its shards.
-   */
+  /** A stage. {@link Routes} says what the partitions of its shuffle file hold. */
   record RunStage(Stage stage, Routes routes) implements Work {
     @Override
     public String name() {
       return stage.name();
     }
 
-    /** Where the writes of the task's first, second ... shard go. */
-    int writesPartition(int place) {
-      return routes.bundles() + routes.rows() + place;
-    }
-
     @Override
     public List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
         throws IOException, InterruptedException {
       Map<Integer, List<Packet>> mail = exchange.receive(order, Packet::to);
+      int[] partitions = routes.partitions();
       List<Outcome> outcomes = new ArrayList<>();
       for (int place = 0; place < order.parts().size(); place++) {
         int shard = order.parts().get(place);
@@ -63,10 +55,10 @@ sealed interface Work extends Serializable {
         Outcome outcome = Outcome.of(shard, result);
         boolean relayed = routes.isRelayed(outcome);
         for (Packet packet : result.packets()) {
-          int to = routes.bundleOf()[packet.to()];
-          exchange.send(relayed ? routes.bundles() + routes.row(to) : to, packet);
+          int row = routes.row(routes.bundleOf()[packet.to()]);
+          exchange.send(relayed ? routes.relayPartition(row) : partitions[packet.to()], packet);
         }
-        exchange.keep(writesPartition(outcomes.size()), result.writes());
+        exchange.keep(routes.writesPartition(outcomes.size()), result.writes());
         outcomes.add(outcome);
       }
       return outcomes;
@@ -80,16 +72,11 @@ sealed interface Work extends Serializable {
       return "Relay";
     }
 
-    /** The shards whose mail passes through a relay. */
-    IntStream senders(int relay) {
-      return IntStream.range(0, routes.shards())
-          .filter(shard -> routes.relay(routes.bundleOf()[shard], routes.row(relay)) == relay);
-    }
-
     @Override
     public List<Outcome> run(Order order, Site site, Exchange exchange, IntPredicate mayBegin)
         throws IOException, InterruptedException {
       char[] bundleOf = routes.bundleOf();
+      int[] partitions = routes.partitions();
       exchange
           .receive(
               order,
@@ -97,7 +84,7 @@ sealed interface Work extends Serializable {
           .values()
           .stream()
           .flatMap(List::stream)
-          .forEach(packet -> exchange.send(routes.column(bundleOf[packet.to()]), packet));
+          .forEach(packet -> exchange.send(partitions[packet.to()], packet));
       return List.of();
     }
   }

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** One node is at shards 0 to 3. Their second holders took a second for each of their own four. */
-class ReliefTest implements Courier.Errand {
+class ReliefTest implements Courier.Errand, Relief.Helpers {
   private static final Seat SLOW = new Seat("slow", "slow", 1);
   private static final List<Seat> OTHERS =
       List.of(
@@ -26,6 +26,7 @@ class ReliefTest implements Courier.Errand {
   private final Running task = running(SLOW);
   private final List<Integer> skipped = new ArrayList<>();
   private double paceOfOthers = 1;
+  private long bytesWritten;
 
   @Test
   void aTaskThatWillSoonBeDoneIsLeftAlone() {
@@ -51,6 +52,13 @@ class ReliefTest implements Courier.Errand {
   }
 
   @Test
+  void aShardThatHasWrittenMuchStays() {
+    task.reached(2, seconds(3));
+    bytesWritten = 100 << 20;
+    assertThat(reliefAt(4)).isEmpty();
+  }
+
+  @Test
   void aLateTaskIsBackedUpAndGoesOn() {
     task.reached(3, seconds(3));
     assertThat(reliefAt(7)).containsOnlyKeys(0, 1, 2, 3);
@@ -63,11 +71,7 @@ class ReliefTest implements Courier.Errand {
             .map(s -> new Outcome(s, new Tally(), 0, 0, seconds(1)))
             .toList();
     Reply done = new Reply.Done(null, 0, new BitSet(), outcomes, 0);
-    return new Relief(
-            List.of(task),
-            shard -> List.of(SLOW, OTHERS.get(shard)),
-            seat -> paceOfOthers,
-            seconds(now))
+    return new Relief(List.of(task), this, seconds(now))
         .find(OTHERS.stream().map(seat -> new Ended(running(seat), done, seconds(4))).toList());
   }
 
@@ -80,6 +84,21 @@ class ReliefTest implements Courier.Errand {
 
   private static long seconds(double seconds) {
     return (long) (seconds * 1e9);
+  }
+
+  @Override
+  public List<Seat> of(int shard) {
+    return List.of(SLOW, OTHERS.get(shard));
+  }
+
+  @Override
+  public double pace(Seat seat) {
+    return paceOfOthers;
+  }
+
+  @Override
+  public long bytesToFetch(int shard, Seat seat) {
+    return bytesWritten;
   }
 
   @Override

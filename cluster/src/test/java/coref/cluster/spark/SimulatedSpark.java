@@ -149,7 +149,7 @@ final class SimulatedSpark implements Courier, EpochWorkers.Factory {
           (partition, pieces) -> {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             pieces.forEach(bytes::writeBytes);
-            blocks.put(new Block(holder(), task, partition), bytes.toByteArray());
+            blocks.put(new Block(holder(), task, partition, partition), bytes.toByteArray());
           });
     }
 
@@ -162,7 +162,12 @@ final class SimulatedSpark implements Courier, EpochWorkers.Factory {
         if (!from.equals(node) && (cutOff.contains(from) || blocked.contains(from))) {
           throw new UndeliveredException(block, "no route to " + from);
         }
-        reader.accept(block, blocks.get(block));
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (int at = block.first(); at <= block.last(); at++) {
+          bytes.writeBytes(
+              blocks.getOrDefault(new Block(block.holder(), block.task(), at, at), new byte[0]));
+        }
+        reader.accept(block, bytes.toByteArray());
       }
     }
   }

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +100,13 @@ class SparkWorkersTest {
     }
   }
 
+  private record Whereabouts() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      tally.add(Worker.ofThisProcess().seat().node(), 1);
+    }
+  }
+
   @BeforeAll
   static void start() throws IOException {
     Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
@@ -138,6 +146,10 @@ class SparkWorkersTest {
               report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * MESSAGE_BYTES));
       for (int stage = 1; stage < STAGES; stage++) {
         workers.run(GOSSIP);
+      }
+      // None has been given up, which would change no tally.
+      for (Set<String> used = new HashSet<>(); used.size() < NODES; ) {
+        used.addAll(workers.run(new Whereabouts()).sums().keySet());
       }
       // One that is silent at the end of an epoch keeps its files until its next task.
       awaitExecutors();
