@@ -57,7 +57,7 @@ public final class Distributor {
     if (!stays) {
       state =
           given == null
-              ? refitting.beforeSearch(workers, previous, state, size, refit)
+              ? refitting.beforeSearch(workers, previous, state, size, refit, source.beginsLoad())
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
       totals.add(workers.run(new Dispatch(context(epoch, state))));
     }

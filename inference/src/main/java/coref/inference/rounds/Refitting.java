@@ -33,10 +33,10 @@ final class Refitting {
   private static final int GROWTH_WHILE_BUSY = 32;
 
   /**
-   * How much larger a corpus a model is made for while epochs are full. Entities grow more slowly
-   * than mentions, so it suits a load that ends anywhere from at once to twenty epochs later.
+   * How much larger a corpus a load's first model is made for. Entities grow more slowly than
+   * mentions, so it suits a load of two epochs as well as one of fifteen.
    */
-  private static final int AHEAD = 3;
+  private static final double AHEAD = 2.5;
 
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
@@ -113,14 +113,17 @@ final class Refitting {
 
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
   State beforeSearch(
-      Workers workers, Resolution previous, State state, Size size, boolean requested) {
-    boolean loading = isLoading(workers, size.mentions - previous.mentions());
+      Workers workers,
+      Resolution previous,
+      State state,
+      Size size,
+      boolean requested,
+      boolean loading) {
     if (state.model == null) {
       return new State(save(Fitting.fit(survey(workers, loading)), size), 0, 0, null);
     }
     if (!isCheap(previous, size.mentions)
-        || !(requested
-            || (loading ? isBehind(state.model, size) : isOutgrown(state.model, previous, size)))) {
+        || !(requested || loading || isOutgrown(state.model, previous, size))) {
       return state;
     }
     giveUp(workers, state);
@@ -174,21 +177,10 @@ final class Refitting {
     return state.with(null);
   }
 
-  private boolean isLoading(Workers workers, long added) {
-    return settings.isFull(added, workers.sharding().shards());
-  }
-
   private static Sample survey(Workers workers, boolean loading) {
     Sample sample = Fitting.survey(workers);
     sample.extrapolate(loading ? AHEAD : 1);
     return sample;
-  }
-
-  /**
-   * Whether the model was made for a corpus smaller than this, as before a load's first full epoch.
-   */
-  private boolean isBehind(Fitted model, Size size) {
-    return models.load(model.address()).corpusSize() < size.mentions;
   }
 
   private static boolean isOutgrown(Fitted model, Resolution previous, Size size) {
@@ -211,7 +203,7 @@ final class Refitting {
   private boolean hasFitted(Workers workers, State state, Size size, long added) {
     if (fitting == null) {
       Model old = models.load(state.model.address());
-      Sample sample = survey(workers, isLoading(workers, added));
+      Sample sample = Fitting.survey(workers);
       surveyed = size;
       fitting = CompletableFuture.supplyAsync(() -> Trial.of(old, sample));
     }

@@ -46,7 +46,7 @@ public record Settings(
     RANDOM
   }
 
-  /** Whether so many mentions fill an epoch. If they do, more are probably waiting. */
+  /** Whether so many mentions fill an epoch. */
   public boolean isFull(long mentions, int shards) {
     return mentions >= fullMentions * shards;
   }

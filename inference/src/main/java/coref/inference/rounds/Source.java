@@ -17,6 +17,27 @@ public interface Source extends Serializable {
     read(part, parts, mentions);
   }
 
+  /** Whether these are the first mentions of a load, of which about as many again are waiting. */
+  default boolean beginsLoad() {
+    return false;
+  }
+
+  /** The same mentions, of which {@link #beginsLoad} is true. */
+  default Source beginningLoad() {
+    record Beginning(Source source) implements WithRulings {
+      @Override
+      public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+
+      @Override
+      public boolean beginsLoad() {
+        return true;
+      }
+    }
+    return new Beginning(this);
+  }
+
   /**
    * One of so many sources that together hold what this one does. Items are dealt by a hash of
    * their part and place, so that halving a share again and again parts any two.

@@ -127,9 +127,8 @@ final class DistributorTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLoadEndsInARefitOnlyIfItsLaterMentionsAreUnlikeItsFirst(boolean unlike) {
-    Settings settings = Settings.STANDARD.withFullMentions(1500);
-    try (Resolver resolver = new Resolver(2, 2, settings, null)) {
-      resolver.advance(send(people.mentions("first", 4000, 30_000)), false);
+    try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
+      resolver.advance(send(people.mentions("first", 4000, 30_000)).beginningLoad(), false);
       Fitted first = resolver.resolution().model();
       assertThat(resolver.model().corpusSize()).isGreaterThan(4000);
       for (int epoch = 1; epoch <= 2; epoch++) {

@@ -36,6 +36,9 @@ final class Bursts {
 
   static final int MOST_WINDOWS = 40;
 
+  /** Nearly all that the gateways take. */
+  private static final double EPOCHS_OF_A_LOAD = 1.75;
+
   private static final int EPOCH_TO_WAIT = 25;
   private static final int WINDOWS_FOR_A_RETRY = 8;
 
@@ -69,6 +72,20 @@ final class Bursts {
   void idle() {
     steadyFor = Duration.ZERO;
     retryMillis = 0;
+  }
+
+  /**
+   * Whether the cut is the first full epoch of a service, and most of another follows it. This
+   * waits to see, since a model that is made for a load does not suit a corpus that ends here.
+   */
+  boolean beginsLoad(Cut published, long held, Cut cut, int shards)
+      throws IOException, InterruptedException {
+    if (search.isFull(held, shards) || !search.isFull(cut.mentionsSince(published), shards)) {
+      return false;
+    }
+    retryMillis = WINDOWS_FOR_A_RETRY * window.toMillis();
+    long all = awaitEnd(cut, log.cut(cut), shards).mentionsSince(published);
+    return search.isFull((long) (all / EPOCHS_OF_A_LOAD), shards);
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */

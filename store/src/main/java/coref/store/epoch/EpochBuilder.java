@@ -84,8 +84,14 @@ final class EpochBuilder {
   }
 
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
+    return build(base, cut, refitRequests, false);
+  }
+
+  /** The last argument is for {@link Source#beginsLoad}. */
+  Manifest build(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
+      throws IOException {
     try {
-      Manifest next = buildInPasses(base, cut, refitRequests);
+      Manifest next = buildInPasses(base, cut, refitRequests, beginsLoad);
       rations.built(ration, next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException e) {
@@ -98,7 +104,8 @@ final class EpochBuilder {
    * A cut never shrinks, so one that is too much for some shard's heap is taken in several passes.
    * Each writes its segments, and only the last one's snapshot is published.
    */
-  private Manifest buildInPasses(Manifest base, Cut cut, long refitRequests) throws IOException {
+  private Manifest buildInPasses(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
+      throws IOException {
     long start = System.nanoTime();
     long mentions = cut.mentionsSince(base.cut());
     Source source = LogSource.between(base.cut(), cut);
@@ -112,8 +119,10 @@ final class EpochBuilder {
     while (!shares.isEmpty()) {
       Share share = shares.pop();
       boolean refit = shares.isEmpty() && refitRequests > base.refitRequests();
+      Source taken =
+          beginsLoad && built.equals(base) ? share.of(source).beginningLoad() : share.of(source);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        built = pass(workers, built, share.of(source), mentions, refit, totals);
+        built = pass(workers, built, taken, mentions, refit, totals);
       } catch (OverflowException e) {
         LOG.warn("epoch {} is taken in more passes: {}", base.epoch() + 1, e.getMessage());
         share.halves().forEach(shares::push);

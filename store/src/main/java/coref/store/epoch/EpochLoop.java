@@ -146,9 +146,11 @@ public final class EpochLoop implements AutoCloseable {
       return false;
     }
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
+    boolean beginsLoad =
+        bursts.beginsLoad(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
-    Manifest next = builder.build(base, cut, refitRequests);
+    Manifest next = builder.build(base, cut, refitRequests, beginsLoad);
     loader.load(next);
     LOG.info("epoch {}: publishing", next.epoch());
     publish(next);

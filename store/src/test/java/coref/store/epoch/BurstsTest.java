@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BurstsTest {
   private static final Duration WINDOW = Duration.ofMillis(1);
@@ -80,6 +82,15 @@ class BurstsTest {
     Bursts bursts = new Bursts(log, WINDOW, Settings.STANDARD.withFullMentions(2000));
     assertThat(taken(bursts, 0)).isEqualTo(80_000);
     assertThat(taken(bursts, 64_000)).isEqualTo(64_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 60000, true", "0, 20000, false", "64000, 60000, false"})
+  void aFirstFullEpochBeginsALoadIfMostOfAnotherFollows(long held, long following, boolean load)
+      throws Exception {
+    IngestLog log = new GrowingLog(LongStream.of(0, following, 0, 0, 0, 0).iterator());
+    Bursts bursts = new Bursts(log, WINDOW, Settings.STANDARD.withFullMentions(2000));
+    assertThat(bursts.beginsLoad(Cut.EMPTY, held, cutAt(64_000), 32)).isEqualTo(load);
   }
 
   private static Bursts over(LongStream arrivals) {
