@@ -22,7 +22,7 @@ import java.util.List;
  *     look
  */
 record Block(long holders, List<Posting> listed) {
-  static final int CAP = K.CAP;
+  static final int CAP = 24;
 
   private static final Comparator<Posting> LARGEST_FIRST =
       (one, other) ->

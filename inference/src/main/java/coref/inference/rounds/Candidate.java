@@ -10,7 +10,7 @@ import java.util.List;
  * An entity that another shares keys with. Every shared key is a vote, and a rare key a strong one.
  */
 final class Candidate {
-  private static final int MOST = K.MOST;
+  private static final int MOST = 8;
   private static final int MOST_KEYS = 9;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
@@ -43,7 +43,7 @@ final class Candidate {
     }
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
-      if (candidate.votes >= LEAST_SHARE * most && candidate.votes >= K.MINV) {
+      if (candidate.votes >= LEAST_SHARE * most) {
         best.add(candidate);
       }
     }

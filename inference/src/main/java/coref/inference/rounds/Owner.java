@@ -169,7 +169,7 @@ final class Owner {
     store(id, StoredEntity.row(sealed, whole.summary(), absorbed, published, context.epoch()));
     Postings postings = postings(id, group.host);
     if (forebear != null) {
-      Curiosity c = curiosity(forebear, whole, shrank); postings.update(listed(forebear), sealed, K.INSIST > 0 && c == Curiosity.ALL && whole.summary().size() >= K.INSIST ? ALL_KEYS : group.probes, c);
+      postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
     } else if (context.looking() && context.round() == 0) {
       Unlisted.add(postings, sealed, shard);
     } else {
@@ -191,7 +191,7 @@ final class Owner {
 
   private Curiosity curiosity(StoredEntity before, Whole after, boolean shrank) {
     // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
-    if (shrank || (K.CROSS > 0 && Long.highestOneBit(after.summary().size()) > before.size()) || 2 * after.summary().size() > 3 * before.size()) {
+    if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return Curiosity.ALL;
     }
     // Newcomers have just looked by their keys, and bring word of their near misses.

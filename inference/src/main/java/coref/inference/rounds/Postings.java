@@ -14,7 +14,7 @@ import java.util.function.LongPredicate;
  */
 record Postings(Context context, Mail mail, long entity, long host) {
   /** A key is rare if no more entities than this hold it. */
-  private static final int RARE = K.RARE;
+  private static final int RARE = 8;
 
   private static final int PROBES = 4;
   private static final int INSISTS = 8;
@@ -76,7 +76,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
 
   /** The size in powers of eight: coarse, since a change of rank rewrites all of the postings. */
   static int rank(long size) {
-    return (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / K.RANK;
+    return (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / 3;
   }
 
   /**

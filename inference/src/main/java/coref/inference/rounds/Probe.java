@@ -25,8 +25,8 @@ import java.util.List;
  */
 record Probe(Context context, boolean pairing) implements Stage {
   private static final int HOT = 512;
-  private static final int LARGEST = K.LARGEST;
-  private static final int OTHERS = K.OTHERS;
+  private static final int LARGEST = 2;
+  private static final int OTHERS = 4;
   private static final int VERY_LARGE = Postings.rank(64);
 
   @Override
