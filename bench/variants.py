@@ -58,6 +58,18 @@ def as_text(rows):
     ]
 
 
+def one_line_address(rows):
+    parts = ("address", "city", "region", "postcode")
+    line = lambda attrs: {"address": ", ".join(attrs[key] for key in parts if key in attrs)}
+    return with_attrs(rows, lambda attrs: {k: v for k, v in attrs.items() if k not in parts} | line(attrs))
+
+
+def two_sources(rows, reform):
+    """Half of the mentions come from a source that writes the same facts in another form."""
+    chance = random.Random(1)
+    return [chance.choice(forms) for forms in zip(rows, reform(rows))]
+
+
 def long_texts(rows):
     """Contexts of some 200 words: 60 from the entity's own titles, the rest from anyone's."""
     chance = random.Random(1)
@@ -104,6 +116,10 @@ def variants(data):
         "aminer_text": as_text(authors),
         "aminer_long_text": long_texts(commonest_names(authors, 20)),
         "aminer_affiliations": affiliations(authors),
+        "two_addresses": two_sources(without(febrl, "identifier", "birth_date"), one_line_address),
+        "two_historical": two_sources(without(history, "birth_date"), as_text),
+        "two_aminer": two_sources(authors, as_text),
+        "two_aminer_keys": two_sources(authors, unknown_keys),
         "mixture": authors + patents + febrl,
     }
 
