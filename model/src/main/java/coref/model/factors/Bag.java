@@ -40,7 +40,7 @@ final class Bag {
     Bag bag = new Bag(count);
     for (int i = 0; i < count; i++) {
       int token = (int) (entries[i] >> 32);
-      if (i == 0 || token != bag.tokens[bag.size - 1]) {
+      if (i == count - 1 || token != (int) (entries[i + 1] >> 32)) {
         bag.append(token, tally(1, entries[i] & Integer.MAX_VALUE));
       }
     }

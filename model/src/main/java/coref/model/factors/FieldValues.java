@@ -44,7 +44,7 @@ public final class FieldValues {
 
   private final long[] tokens;
   private final FieldWeights learned;
-  private final double[] rarities;
+  private final double[] rarities; private final long salt; static final int MODE = Integer.getInteger("mode", 1); static final double SLACK = Integer.getInteger("slack", 1);
 
   /** In nats: what sharing each token would tell, were it the only one. */
   private final double[] evidence;
@@ -57,13 +57,16 @@ public final class FieldValues {
 
   private FieldValues(Field field, Weights weights) {
     tokens = field.tokens();
-    learned = weights.field(field.key());
+    learned = weights.field(field.key()); salt = Field.salt(field.key()); FieldWeights any = weights.field("*");
     rarities = new double[tokens.length];
     evidence = new double[tokens.length];
     double discount = learned.hit() + (field.shape() == Field.Shape.TEXT ? TOPIC : 0);
     for (int t = 0; t < tokens.length; t++) {
-      rarities[t] = weights.rarities().get(tokens[t], learned.unlisted(tokens[t]));
-      evidence[t] = learned.trust() * Math.max(0, rarities[t] - discount);
+      double own = weights.rarities().get(tokens[t], learned.unlisted(tokens[t]));
+      double pooled = weights.rarities().get(tokens[t] ^ salt, -1);
+      rarities[t] = pooled >= 0 ? pooled : MODE == 1 ? any.unlisted(tokens[t]) : learned.unlisted(tokens[t]);
+      own = pooled >= 0 ? Math.min(own, pooled + SLACK) : own;
+      evidence[t] = learned.trust() * Math.max(0, own - discount);
     }
     if (tokens.length > MOST_TOKENS) {
       thin();
@@ -140,7 +143,7 @@ public final class FieldValues {
       int weight = evidence[t] == 0 ? 0 : Value.units(perNat * evidence[t]);
       if (weight >= LIGHTEST) {
         boolean crowded = rarities[t] < crowdedBelow;
-        int token = Token.ofValue(tokens[t], crowded, crowded && rarities[t] < SELDOM);
+        int token = Token.ofValue(tokens[t] ^ salt, crowded, crowded && rarities[t] < SELDOM);
         entries.add((long) token << 32 | weight);
       }
     }

@@ -24,7 +24,12 @@ public record Field(String key, Shape shape, long[] tokens) {
   }
 
   static long token(String key, long hash, boolean whole) {
-    return Hashes.of(key.hashCode(), hash) << 1 | (whole ? 1 : 0);
+    return (Hashes.of(0, hash) << 1 | (whole ? 1 : 0)) ^ salt(key);
+  }
+
+  /** What the key adds to each of its tokens, by exclusive or. */
+  public static long salt(String key) {
+    return Hashes.of(1, key.hashCode()) << 1;
   }
 
   /** Whether a token stands for a whole value, or a house. Those are far rarer than mere words. */

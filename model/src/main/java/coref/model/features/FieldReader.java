@@ -4,11 +4,12 @@ import coref.model.Hashes;
 import coref.model.features.Field.Shape;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.Arrays;
 
 /** Turns the attributes and the context of one mention into {@link Field}s. */
 final class FieldReader {
-  private static final int MOST_PARTS = 8;
+  private static final int MOST_PARTS = 8; static final boolean ONE = Boolean.getBoolean("one"); static final int CO = Integer.getInteger("co", 0); static final int MID = Integer.getInteger("mid", 0); static final int PC = Integer.getInteger("pc", 0); static final int RUN = Integer.getInteger("run", 0);
   private static final int MOST_ITEMS = 32;
   private static final int PHONE_DIGITS = 7;
 
@@ -37,6 +38,8 @@ final class FieldReader {
     words.read(text, Words.MOST_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
+      if (PC > 0 && isPostcode(i)) { addWhole(words.hash(words.start(i), words.start(i + 2))); i++; continue; }
+      if (RUN > 0 && i + 1 < words.count() && words.isCapitalized(i) && words.isCapitalized(i + 1) && (i == 0 || !words.isCapitalized(i - 1)) && !contains(own, own.length, hash)) { addWhole(pair(i)); }
       if (words.length(i) > 1 && !contains(own, own.length, hash)) {
         addPart(hash);
       }
@@ -46,7 +49,7 @@ final class FieldReader {
 
   Field attribute(String key, String value) {
     if (key.equals("associates") || value.indexOf(';') >= 0) {
-      addItems(value.replace("-", ""));
+      addItems(value.replace("-", ""), key.equals("associates"));
       return finish(key, Shape.LIST);
     }
     switch (key) {
@@ -54,18 +57,31 @@ final class FieldReader {
       case "postcode" -> addPostcode(value);
       case "phone" -> addEnd(value, PHONE_DIGITS);
       case "email", "city", "region", "country", "birth_place" -> addEnd(value, Integer.MAX_VALUE);
-      case "org" -> addWholeAndWords(String.join(" ", Name.ofCompany(value).words()));
+      case "org" -> { addWholeAndWords(String.join(" ", Name.ofCompany(value).words())); if (CO >= 2 && words.count() > 1) { count -= CO == 3 ? 1 : 0; addLeading(); } }
       default -> addWholeAndWords(value);
     }
     return finish(key, count > Name.MOST_WORDS + 1 ? Shape.TEXT : Shape.VALUE);
   }
 
   /** Each item's words in any order and without initials, as items are mostly names. */
-  private void addItems(String list) {
+  private void addItems(String list, boolean names) {
     for (int from = 0, to; from < list.length() && count < Words.MOST_IN_TEXT; from = to + 1) {
       to = list.indexOf(';', from);
       to = to < 0 ? list.length() : to;
-      words.read(list.substring(from, to), MOST_PARTS);
+      String item = list.substring(from, to);
+      words.read(item, MOST_PARTS);
+      if (names && CO > 0 && words.count() > 1 && Name.isForm(words.word(words.count() - 1))) {
+        List<String> company = Name.ofCompany(item).words();
+        if (CO == 1) { addWholeAndWords(String.join(" ", company)); } else { words.read(String.join(" ", company), MOST_PARTS); addLeading(); }
+        continue;
+      }
+      if (names && MID > 0 && words.count() > (MID == 3 ? 1 : 2)) {
+        if (MID == 2 && words.length(0) > 1 && words.length(1) > 1 && item.indexOf(44) < 0) { addWhole(pair(0)); } List<String> person = Name.ofPerson(item).words();
+        if (person.size() > 1 && person.get(0).length() > 1) {
+          addWhole(Hashes.of(0, WordBuffer.hash(MID == 3 ? Nicknames.formal(person.get(0)) : person.get(0))) + Hashes.of(0, WordBuffer.hash(person.get(person.size() - 1))));
+          continue;
+        }
+      }
       long all = 0;
       long spelled = 0;
       int longWords = 0;
@@ -82,6 +98,12 @@ final class FieldReader {
       }
     }
   }
+
+  private void addLeading() {
+    if (words.count() == 1) { addPart(words.hash(0)); } else if (words.count() > 1) { addWhole(pair(0)); }
+  }
+  private long pair(int first) { return Hashes.of(0, words.hash(first)) + Hashes.of(0, words.hash(first + 1)); }
+  private boolean isPostcode(int i) { return i + 1 < words.count() && words.length(i + 1) == 3 && words.length(i) <= 4 && words.hasDigit(i) && words.hasDigit(i + 1); }
 
   private void addWholeAndWords(String value) {
     words.read(value, Words.MOST_IN_TEXT);
@@ -107,6 +129,9 @@ final class FieldReader {
       if (STREET_WORDS.contains(hash)) {
         continue;
       }
+      if (PC > 0 && i > 1 && count < MOST_PARTS && isPostcode(i)) {
+        addWhole(words.hash(words.start(i), words.start(i + 2))); i++; afterNumber = false; continue;
+      }
       if (afterNumber) {
         long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
         parts[count - 1] = Hashes.of(parts[count - 1], beginning) | 1;
@@ -131,7 +156,7 @@ final class FieldReader {
   private void addEnd(String value, int characters) {
     int length = words.read(value, Words.MOST_JOINED).length();
     if (length > 0) {
-      addWhole(words.hash(Math.max(0, length - characters), length));
+      if (ONE && words.count() == 1 && length <= characters) { addPart(words.hash(0)); } else { addWhole(words.hash(Math.max(0, length - characters), length)); }
     }
   }
 

@@ -24,7 +24,7 @@ final class Census {
   /** A field's number is a bit of a long. */
   private static final int MOST_KEYS = 50;
 
-  private static final int MOST_LISTED_PER_KEY = 10_000;
+  private static final int MOST_LISTED_PER_KEY = Integer.getInteger("listed", 10_000);
 
   /**
    * The rarity of what is not listed. Pooled, a key's words would make its whole values seem
@@ -106,8 +106,10 @@ final class Census {
     }
     for (Field field : features.fields()) {
       Column column = columns.computeIfAbsent(field.key(), Column::new);
+      long salt = Field.salt(field.key());
       for (long token : field.tokens()) {
         column.count(token, entity);
+        columns.computeIfAbsent("*", Column::new).count(token ^ salt, entity);
       }
     }
   }
