@@ -75,6 +75,24 @@ class ModelTest {
     assertFoundAndJoined(company(one, HOME), company(other, HOME));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          org        | Vexley Tarn Foods Ltd | associates | Ann Lee;Vexley Tarn Limited
+          org        | Vexley Tarn Foods Ltd | note       | works for Vexley Tarn
+          postcode   | ZQ7 4XB               | address    | 3 Mill Lane, Ely ZQ7 4XB
+          city       | Quorndale             | address    | 3 Mill Lane, Quorndale
+          associates | Dr Ines Maria Vexley  | associates | VEXLEY, Ines
+          """)
+  void aFactIsEvidenceWhereverASourceWritesIt(
+      String key, String value, String otherKey, String otherValue) {
+    Mention one = person("John Okafor", key, value);
+    assertThat(gain(MODEL, one, person("John Okafor", otherKey, otherValue)))
+        .isGreaterThan(gain(MODEL, one, person("John Okafor")) + Model.NAT);
+  }
+
   @Test
   void affiliationsMayDifferInWordsOnBothSides() {
     Mention vision = company("Vision Lab, Tsinghua University, Beijing, China");

@@ -34,7 +34,9 @@ final class Bag {
     tallies = new long[capacity];
   }
 
-  /** Of one mention. Each entry is a token above a weight; a repeated token counts once. */
+  /**
+   * Of one mention. Each entry is a token above a weight; of a repeated one the heaviest counts.
+   */
   static Bag of(long[] entries, int count) {
     Arrays.sort(entries, 0, count);
     Bag bag = new Bag(count);

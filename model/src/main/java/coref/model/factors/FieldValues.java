@@ -42,9 +42,17 @@ public final class FieldValues {
   /** A lighter token is not worth its bytes. */
   private static final int LIGHTEST = Value.units(0.375);
 
+  /** In nats: a value counts at most as this much rarer under its key than it is anywhere. */
+  private static final double RARER_HERE = 1;
+
+  private static final double UNLISTED = -1;
+
+  private final Field field;
   private final long[] tokens;
   private final FieldWeights learned;
-  private final double[] rarities; private final long salt; static final int MODE = Integer.getInteger("mode", 1); static final double SLACK = Integer.getInteger("slack", 1);
+
+  /** Under any key, so that a token is common or rare wherever it is met. */
+  private final double[] rarities;
 
   /** In nats: what sharing each token would tell, were it the only one. */
   private final double[] evidence;
@@ -55,18 +63,22 @@ public final class FieldValues {
   /** What sharing all of the field would tell, were it the only one. */
   private final double worth;
 
-  private FieldValues(Field field, Weights weights) {
+  private FieldValues(Field field, FieldWeights anywhere, Weights weights) {
+    this.field = field;
     tokens = field.tokens();
-    learned = weights.field(field.key()); salt = Field.salt(field.key()); FieldWeights any = weights.field("*");
+    learned = weights.field(field.key());
     rarities = new double[tokens.length];
     evidence = new double[tokens.length];
     double discount = learned.hit() + (field.shape() == Field.Shape.TEXT ? TOPIC : 0);
     for (int t = 0; t < tokens.length; t++) {
-      double own = weights.rarities().get(tokens[t], learned.unlisted(tokens[t]));
-      double pooled = weights.rarities().get(tokens[t] ^ salt, -1);
-      rarities[t] = pooled >= 0 ? pooled : MODE == 1 ? any.unlisted(tokens[t]) : learned.unlisted(tokens[t]);
-      own = pooled >= 0 ? Math.min(own, pooled + SLACK) : own;
-      evidence[t] = learned.trust() * Math.max(0, own - discount);
+      double here = learned.unlisted(tokens[t]);
+      rarities[t] = weights.rarities().get(field.anywhere(tokens[t]), UNLISTED);
+      if (rarities[t] == UNLISTED) {
+        rarities[t] = anywhere.unlisted(tokens[t]);
+      } else {
+        here = Math.min(weights.rarities().get(tokens[t], here), rarities[t] + RARER_HERE);
+      }
+      evidence[t] = learned.trust() * Math.max(0, here - discount);
     }
     if (tokens.length > MOST_TOKENS) {
       thin();
@@ -82,10 +94,11 @@ public final class FieldValues {
 
   /** The circumstances of one mention. */
   public static Circumstances of(List<Field> fields, int ambiguity, Weights weights) {
+    FieldWeights anywhere = weights.field(Marks.ANYWHERE);
     FieldValues[] all = new FieldValues[fields.size()];
     int tokens = 0;
     for (int f = 0; f < all.length; f++) {
-      all[f] = new FieldValues(fields.get(f), weights);
+      all[f] = new FieldValues(fields.get(f), anywhere, weights);
       tokens += 1 + Math.min(MOST_TOKENS, all[f].tokens.length);
     }
     double independent = independentShare(all);
@@ -143,7 +156,8 @@ public final class FieldValues {
       int weight = evidence[t] == 0 ? 0 : Value.units(perNat * evidence[t]);
       if (weight >= LIGHTEST) {
         boolean crowded = rarities[t] < crowdedBelow;
-        int token = Token.ofValue(tokens[t] ^ salt, crowded, crowded && rarities[t] < SELDOM);
+        int token =
+            Token.ofValue(field.anywhere(tokens[t]), crowded, crowded && rarities[t] < SELDOM);
         entries.add((long) token << 32 | weight);
       }
     }

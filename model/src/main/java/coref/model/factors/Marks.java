@@ -10,6 +10,10 @@ public final class Marks {
 
   public static final String INITIAL = "\0initial";
   public static final String IDENTIFIER = "\0identifier";
+
+  /** The values of all fields together, as {@link coref.model.features.Field#anywhere} has them. */
+  public static final String ANYWHERE = "\0anywhere";
+
   private static final List<String> DATES = List.of("\0year", "\0month", "\0day");
 
   /** Lists by how much a family name foretells a given name, since both tell of one origin. */

@@ -27,9 +27,13 @@ public record Field(String key, Shape shape, long[] tokens) {
     return (Hashes.of(0, hash) << 1 | (whole ? 1 : 0)) ^ salt(key);
   }
 
-  /** What the key adds to each of its tokens, by exclusive or. */
-  public static long salt(String key) {
-    return Hashes.of(1, key.hashCode()) << 1;
+  private static long salt(String key) {
+    return key.hashCode() * 0x9E3779B97F4A7C15L << 1;
+  }
+
+  /** What a token stands for, under whatever key: one source's employer is another's prose. */
+  public long anywhere(long token) {
+    return token ^ salt(key);
   }
 
   /** Whether a token stands for a whole value, or a house. Those are far rarer than mere words. */

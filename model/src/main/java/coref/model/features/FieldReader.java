@@ -4,12 +4,12 @@ import coref.model.Hashes;
 import coref.model.features.Field.Shape;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 
 /** Turns the attributes and the context of one mention into {@link Field}s. */
 final class FieldReader {
-  private static final int MOST_PARTS = 8; static final boolean ONE = Boolean.getBoolean("one"); static final int CO = Integer.getInteger("co", 0); static final int MID = Integer.getInteger("mid", 0); static final int PC = Integer.getInteger("pc", 0); static final int RUN = Integer.getInteger("run", 0);
+  private static final int MOST_PARTS = 8;
   private static final int MOST_ITEMS = 32;
   private static final int PHONE_DIGITS = 7;
 
@@ -21,6 +21,10 @@ final class FieldReader {
   private static final LongSet STREET_WORDS =
       LongOpenHashSet.toSet(
           WordList.labelled("street-words.txt").keySet().stream().mapToLong(WordBuffer::hash));
+
+  private static final LongSet LEGAL_FORMS =
+      LongOpenHashSet.toSet(
+          WordList.synonyms("legal-forms.txt").keySet().stream().mapToLong(WordBuffer::hash));
 
   private final WordBuffer words = new WordBuffer();
 
@@ -38,9 +42,9 @@ final class FieldReader {
     words.read(text, Words.MOST_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
-      if (PC > 0 && isPostcode(i)) { addWhole(words.hash(words.start(i), words.start(i + 2))); i++; continue; }
-      if (RUN > 0 && i + 1 < words.count() && words.isCapitalized(i) && words.isCapitalized(i + 1) && (i == 0 || !words.isCapitalized(i - 1)) && !contains(own, own.length, hash)) { addWhole(pair(i)); }
-      if (words.length(i) > 1 && !contains(own, own.length, hash)) {
+      if (addPostcodeAt(i)) {
+        i++;
+      } else if (words.length(i) > 1 && !contains(own, own.length, hash)) {
         addPart(hash);
       }
     }
@@ -57,53 +61,89 @@ final class FieldReader {
       case "postcode" -> addPostcode(value);
       case "phone" -> addEnd(value, PHONE_DIGITS);
       case "email", "city", "region", "country", "birth_place" -> addEnd(value, Integer.MAX_VALUE);
-      case "org" -> { addWholeAndWords(String.join(" ", Name.ofCompany(value).words())); if (CO >= 2 && words.count() > 1) { count -= CO == 3 ? 1 : 0; addLeading(); } }
+      case "org" -> addOrganization(Name.ofCompany(value).words());
       default -> addWholeAndWords(value);
     }
     return finish(key, count > Name.MOST_WORDS + 1 ? Shape.TEXT : Shape.VALUE);
   }
 
-  /** Each item's words in any order and without initials, as items are mostly names. */
   private void addItems(String list, boolean names) {
     for (int from = 0, to; from < list.length() && count < Words.MOST_IN_TEXT; from = to + 1) {
       to = list.indexOf(';', from);
       to = to < 0 ? list.length() : to;
       String item = list.substring(from, to);
-      words.read(item, MOST_PARTS);
-      if (names && CO > 0 && words.count() > 1 && Name.isForm(words.word(words.count() - 1))) {
-        List<String> company = Name.ofCompany(item).words();
-        if (CO == 1) { addWholeAndWords(String.join(" ", company)); } else { words.read(String.join(" ", company), MOST_PARTS); addLeading(); }
-        continue;
-      }
-      if (names && MID > 0 && words.count() > (MID == 3 ? 1 : 2)) {
-        if (MID == 2 && words.length(0) > 1 && words.length(1) > 1 && item.indexOf(44) < 0) { addWhole(pair(0)); } List<String> person = Name.ofPerson(item).words();
-        if (person.size() > 1 && person.get(0).length() > 1) {
-          addWhole(Hashes.of(0, WordBuffer.hash(MID == 3 ? Nicknames.formal(person.get(0)) : person.get(0))) + Hashes.of(0, WordBuffer.hash(person.get(person.size() - 1))));
-          continue;
-        }
-      }
-      long all = 0;
-      long spelled = 0;
-      int longWords = 0;
-      for (int i = 0; i < words.count(); i++) {
-        long hash = Hashes.of(0, words.hash(i));
-        all += hash;
-        spelled += words.length(i) > 1 ? hash : 0;
-        longWords += words.length(i) > 1 ? 1 : 0;
-      }
-      if (words.count() == 1) {
-        addPart(words.hash(0)); // As a list of that one item, which has no semicolon, would give.
-      } else if (words.count() > 1) {
-        addWhole(longWords > 1 ? spelled : all);
+      int last = words.read(item, MOST_PARTS).count() - 1;
+      if (names && last > 0 && LEGAL_FORMS.contains(words.hash(last))) {
+        addCompany(Name.ofCompany(item).words());
+      } else if (!names || last < 2 || !addPerson(Name.ofPerson(item).words())) {
+        addItem();
       }
     }
   }
 
-  private void addLeading() {
-    if (words.count() == 1) { addPart(words.hash(0)); } else if (words.count() > 1) { addWhole(pair(0)); }
+  /** Its words in any order and without initials, as items are mostly names. */
+  private void addItem() {
+    long all = 0;
+    long spelled = 0;
+    int longWords = 0;
+    for (int i = 0; i < words.count(); i++) {
+      long hash = Hashes.of(0, words.hash(i));
+      all += hash;
+      spelled += words.length(i) > 1 ? hash : 0;
+      longWords += words.length(i) > 1 ? 1 : 0;
+    }
+    if (words.count() == 1) {
+      addPart(words.hash(0)); // As a list of that one item, which has no semicolon, would give.
+    } else if (words.count() > 1) {
+      addWhole(longWords > 1 ? spelled : all);
+    }
   }
-  private long pair(int first) { return Hashes.of(0, words.hash(first)) + Hashes.of(0, words.hash(first + 1)); }
-  private boolean isPostcode(int i) { return i + 1 < words.count() && words.length(i + 1) == 3 && words.length(i) <= 4 && words.hasDigit(i) && words.hasDigit(i + 1); }
+
+  /** Without titles and middle names. Returns false if too little would be left. */
+  private boolean addPerson(List<String> name) {
+    boolean telling = name.size() > 1 && name.get(0).length() > 1;
+    if (telling) {
+      addPair(name.get(0), name.get(name.size() - 1));
+    }
+    return telling;
+  }
+
+  /** Its first two words: the later ones are often left out. */
+  private void addCompany(List<String> name) {
+    if (name.size() == 1) {
+      addPart(WordBuffer.hash(name.get(0)));
+    } else {
+      addPair(name.get(0), name.get(1));
+    }
+  }
+
+  /** As {@link #addItem} would add the two. */
+  private void addPair(String one, String other) {
+    addWhole(Hashes.of(0, WordBuffer.hash(one)) + Hashes.of(0, WordBuffer.hash(other)));
+  }
+
+  private void addOrganization(List<String> name) {
+    if (name.size() == 1) {
+      addWholeAndWords(name.get(0));
+    } else {
+      name.forEach(word -> addPart(WordBuffer.hash(word)));
+      addCompany(name);
+    }
+  }
+
+  /** Adds a postcode of two words, such as "LS1 4AP", if one begins here. */
+  private boolean addPostcodeAt(int word) {
+    boolean found =
+        word + 1 < words.count()
+            && words.length(word + 1) == 3
+            && words.length(word) <= 4
+            && words.hasDigit(word)
+            && words.hasDigit(word + 1);
+    if (found) {
+      addWhole(words.hash(words.start(word), words.start(word + 2)));
+    }
+    return found;
+  }
 
   private void addWholeAndWords(String value) {
     words.read(value, Words.MOST_IN_TEXT);
@@ -129,8 +169,10 @@ final class FieldReader {
       if (STREET_WORDS.contains(hash)) {
         continue;
       }
-      if (PC > 0 && i > 1 && count < MOST_PARTS && isPostcode(i)) {
-        addWhole(words.hash(words.start(i), words.start(i + 2))); i++; afterNumber = false; continue;
+      if (i > 1 && count < MOST_PARTS && addPostcodeAt(i)) {
+        i++;
+        afterNumber = false;
+        continue;
       }
       if (afterNumber) {
         long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
@@ -156,7 +198,9 @@ final class FieldReader {
   private void addEnd(String value, int characters) {
     int length = words.read(value, Words.MOST_JOINED).length();
     if (length > 0) {
-      if (ONE && words.count() == 1 && length <= characters) { addPart(words.hash(0)); } else { addWhole(words.hash(Math.max(0, length - characters), length)); }
+      long hash = words.hash(Math.max(0, length - characters), length);
+      // One word is the same token as it would be in an address or a text.
+      add(hash << 1 | (words.count() == 1 && length <= characters ? 0 : 1));
     }
   }
 

@@ -159,8 +159,6 @@ public record Name(List<String> words, String qualifier, String gender) {
     return null;
   }
 
-  static boolean isForm(String word) { return FORMS.containsKey(word); }
-
   /** How many legal forms a text has, and so how many companies it names. */
   static long companiesIn(String text) {
     List<String> words = joinLetters(Words.of(text, Words.MOST_IN_TEXT));

@@ -28,8 +28,6 @@ final class WordBuffer {
   private int[] starts = new int[12];
 
   private int count;
- private boolean[] capitals = new boolean[512];
- boolean isCapitalized(int word) { return capitals[word & 511]; }
 
   /** Reads the first {@code limit} words of a text. An apostrophe does not end a word. */
   WordBuffer read(String text, int limit) {
@@ -53,7 +51,7 @@ final class WordBuffer {
       if (c >= LOWER_CASE.length) {
         return false;
       } else if (LOWER_CASE[c] != 0) {
-        if (end == start) { capitals[count & 511] = LOWER_CASE[c] != c; } out[end++] = LOWER_CASE[c];
+        out[end++] = LOWER_CASE[c];
       } else if (c != '\'' && end > start) {
         start = end = endWord(start, end);
         if (count == limit) {

@@ -24,7 +24,8 @@ final class Census {
   /** A field's number is a bit of a long. */
   private static final int MOST_KEYS = 50;
 
-  private static final int MOST_LISTED_PER_KEY = Integer.getInteger("listed", 10_000);
+  private static final int MOST_LISTED_PER_KEY = 10_000;
+  private static final int MOST_LISTED_ANYWHERE = 50_000;
 
   /**
    * The rarity of what is not listed. Pooled, a key's words would make its whole values seem
@@ -104,12 +105,12 @@ final class Census {
     if (features.identifier() != null) {
       count(Marks.IDENTIFIER, features.identifier(), entity);
     }
+    Column anywhere = columns.computeIfAbsent(Marks.ANYWHERE, Column::new);
     for (Field field : features.fields()) {
       Column column = columns.computeIfAbsent(field.key(), Column::new);
-      long salt = Field.salt(field.key());
       for (long token : field.tokens()) {
         column.count(token, entity);
-        columns.computeIfAbsent("*", Column::new).count(token ^ salt, entity);
+        anywhere.count(field.anywhere(token), entity);
       }
     }
   }
@@ -120,10 +121,9 @@ final class Census {
 
   private void list(Column column) {
     long[] counts = column.holders.values().longStream().map(h -> h >> 32).sorted().toArray();
+    int most = column.key.equals(Marks.ANYWHERE) ? MOST_LISTED_ANYWHERE : MOST_LISTED_PER_KEY;
     long least =
-        counts.length <= MOST_LISTED_PER_KEY
-            ? LISTED
-            : Math.max(LISTED, counts[counts.length - MOST_LISTED_PER_KEY] + 1);
+        counts.length <= most ? LISTED : Math.max(LISTED, counts[counts.length - most] + 1);
     column.holders.forEach(
         (token, holders) -> {
           if (holders >> 32 >= least) {
