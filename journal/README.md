@@ -17,6 +17,7 @@ and some throwaway prototypes from before this repository.
 - [The model: three factors](the-model.md)
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
+- [One fact in two forms](one-fact-in-two-forms.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
 - [Making the rivals strong](strong-rivals.md)
 

@@ -50,3 +50,21 @@ from matching the same item alone.
 
 **Not tried.** A sample that grows with the corpus. Tenfold should be worth about .01 of recall, but
 the distributor holds the sample in its heap.
+
+## A wider search
+
+A cluster loads its base in dozens of epochs, and an entity looks around only when it changes. We suspected that this, and not the model, was why
+recall fell to .835 on 384 million. So we loaded 1.4 million mentions, one clan in 200 of 200 million, in one epoch and in forty, with the limits of the search
+as system properties (`da35fc7`; a scratch harness, on the Xeon VM). CPU is that of the stages.
+
+| | recall | F1 | offers a mention | µs a mention |
+| --- | --- | --- | --- | --- |
+| one epoch | .902 | .9390 | 2.2 | 76 |
+| **forty** | .891 | .9325 | 4.4 | 117 |
+| and look again whenever the size passes a power of two | .893 | .9334 | 5.1 | 129 |
+| and then by crowded keys too | .894 | .9337 | 6.3 | 137 |
+| blocks of 64, not 24 | .894 | .9340 | 4.8 | 127 |
+| every limit loosened | .904 | .9389 | 20.3 | 236 |
+
+Epochs cost .011 of recall, and winning it back doubles the search. We left the limits as they were. The missed pairs that we read gained only a few
+nats, though a person would not hesitate over them. That led back to the model: [one fact in two forms](one-fact-in-two-forms.md) gave twice as much.
