@@ -128,15 +128,15 @@ final class DistributorTest {
   @ValueSource(booleans = {true, false})
   void aLoadEndsInARefitOnlyIfItsLaterMentionsAreUnlikeItsFirst(boolean unlike) {
     try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
-      resolver.advance(send(people.mentions("first", 4000, 30_000)).beginningLoad(), false);
+      resolver.advance(send(people.mentions("first", 10_001, 80_000)).beginningLoad(), false);
       Fitted first = resolver.resolution().model();
-      assertThat(resolver.model().corpusSize()).isGreaterThan(4000);
+      assertThat(resolver.model().corpusSize()).isGreaterThan(20_000);
       for (int epoch = 1; epoch <= 2; epoch++) {
-        List<Mention> later = people.mentions(epoch + "-", 4000, 30_000);
+        List<Mention> later = people.mentions(epoch + "-", 6000, 80_000);
         resolver.advance(send(unlike ? withPlaceholder(later) : later), false);
       }
       Fitted last = resolver.resolve(source(List.of())).model();
-      assertThat(last.corpusSize()).isEqualTo(12_000);
+      assertThat(last.corpusSize()).isEqualTo(22_001);
       assertThat(last.version().equals(first.version())).isEqualTo(!unlike);
       Audit.of(resolver, corpus);
     }
