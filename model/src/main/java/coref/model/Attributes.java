@@ -2,7 +2,6 @@ package coref.model;
 
 import java.util.AbstractMap;
 import java.util.AbstractSet;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -10,15 +9,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** An unchangeable map sorted by key, in one array. Every mention has one, so it is kept cheap. */
+/**
+ * An unchangeable map sorted by key. Most are only passed on, so it stays in its binary form until
+ * it is read: a count, then keys and values by turns.
+ */
 final class Attributes extends AbstractMap<String, String> {
-  private static final Attributes NONE = new Attributes(new String[0]);
+  private static final Attributes NONE = new Attributes(new byte[1]);
 
-  /** Keys and values alternate. */
-  private final String[] pairs;
+  private final byte[] packed;
 
-  private Attributes(String[] pairs) {
-    this.pairs = pairs;
+  /** Keys and values alternate. Null until they are asked for. */
+  private volatile String[] unpacked;
+
+  /** Takes the binary form over. Its keys are distinct, and in order. */
+  Attributes(byte[] packed) {
+    this.packed = packed;
   }
 
   static Attributes of(Map<String, String> map) {
@@ -28,59 +33,46 @@ final class Attributes extends AbstractMap<String, String> {
     if (map.isEmpty()) {
       return NONE;
     }
-    String[] pairs = new String[2 * map.size()];
-    int at = 0;
-    for (Map.Entry<String, String> entry : new TreeMap<>(map).entrySet()) {
-      pairs[at++] = entry.getKey();
-      pairs[at++] = entry.getValue();
-    }
-    return new Attributes(pairs);
-  }
-
-  /** Of a few keys and values that alternate, in any order. Null if a key comes twice. */
-  static Attributes of(String[] few, int length) {
-    String[] pairs = Arrays.copyOf(few, length);
-    for (int next = 2; next < length; next += 2) {
-      int at = next;
-      for (int order; at > 0 && (order = pairs[at - 2].compareTo(few[next])) >= 0; at -= 2) {
-        if (order == 0) {
-          return null;
-        }
-        pairs[at] = pairs[at - 2];
-        pairs[at + 1] = pairs[at - 1];
-      }
-      pairs[at] = few[next];
-      pairs[at + 1] = few[next + 1];
-    }
-    return new Attributes(pairs);
+    ByteWriter out = new ByteWriter().varint(map.size());
+    new TreeMap<>(map).forEach((key, value) -> out.string(key).string(value));
+    return new Attributes(out.toBytes());
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(size());
-    for (String text : pairs) {
-      out.string(text);
-    }
+    out.raw(packed, 0, packed.length);
   }
 
   static Attributes readFrom(ByteReader in) {
+    int start = in.position();
     int size = in.items();
-    if (size == 0) {
-      return NONE;
+    for (int left = 2 * size; left > 0; left--) {
+      in.skipBytes();
     }
-    String[] pairs = new String[2 * size];
-    for (int i = 0; i < pairs.length; i++) {
-      pairs[i] = in.string();
+    return size == 0 ? NONE : new Attributes(in.since(start));
+  }
+
+  private String[] pairs() {
+    String[] pairs = unpacked;
+    if (pairs == null) {
+      ByteReader in = new ByteReader(packed);
+      pairs = new String[2 * in.count()];
+      for (int i = 0; i < pairs.length; i += 2) {
+        pairs[i] = in.usualString();
+        pairs[i + 1] = in.string();
+      }
+      unpacked = pairs;
     }
-    return new Attributes(pairs);
+    return pairs;
   }
 
   @Override
   public int size() {
-    return pairs.length / 2;
+    return new ByteReader(packed).count();
   }
 
   @Override
   public void forEach(BiConsumer<? super String, ? super String> action) {
+    String[] pairs = pairs();
     for (int i = 0; i < pairs.length; i += 2) {
       action.accept(pairs[i], pairs[i + 1]);
     }
@@ -88,6 +80,7 @@ final class Attributes extends AbstractMap<String, String> {
 
   @Override
   public Set<Map.Entry<String, String>> entrySet() {
+    String[] pairs = pairs();
     return new AbstractSet<>() {
       @Override
       public int size() {

@@ -10,6 +10,13 @@ import java.util.Objects;
  * IndexOutOfBoundsException}, and never allocates more than its own length.
  */
 public final class ByteReader {
+  private record Usual(byte[] bytes, String text) {}
+
+  /** Shared by all threads: whichever entry one of them sees is right. */
+  private static final Usual[] USUAL = new Usual[1024];
+
+  private static final int LONGEST_USUAL = 64;
+
   private final byte[] buffer;
   private int position;
 
@@ -49,7 +56,10 @@ public final class ByteReader {
 
   /** A varint that fits a non-negative int. */
   public int count() {
-    return (int) Objects.checkIndex(varint(), Integer.MAX_VALUE + 1L);
+    byte first = buffer[position++];
+    return first >= 0
+        ? first
+        : (int) Objects.checkIndex(longVarint(first & 0x7F), Integer.MAX_VALUE + 1L);
   }
 
   /** A count of things that follow. Each takes a byte at least, so a corrupt one is refused. */
@@ -108,6 +118,13 @@ public final class ByteReader {
   /** Fills an array of zeros with what {@link ByteWriter#fixed} wrote. */
   public void fixeds(long[] values, int width) {
     int at = take(width * values.length);
+    if (position + Long.BYTES <= buffer.length) {
+      long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
+      for (int i = 0; i < values.length; i++, at += width) {
+        values[i] = (long) ByteWriter.LONG.get(buffer, at) & mask;
+      }
+      return;
+    }
     for (int place = 0; place < width; place++) {
       for (int i = 0; i < values.length; i++) {
         values[i] |= (buffer[at + i * width + place] & 0xFFL) << (Byte.SIZE * place);
@@ -128,6 +145,31 @@ public final class ByteReader {
   public String string() {
     int length = count();
     return new String(buffer, take(length), length, UTF_8);
+  }
+
+  /** A {@link #string} that is one of a few, such as a key. It is seldom made, or hashed, anew. */
+  String usualString() {
+    int length = count();
+    int from = take(length);
+    int slot = length == 0 ? 0 : 31 * (31 * length + buffer[from]) + 7 * buffer[position - 1];
+    Usual usual = USUAL[slot & (USUAL.length - 1)];
+    if (usual == null
+        || !Arrays.equals(usual.bytes, 0, usual.bytes.length, buffer, from, position)) {
+      usual = new Usual(since(from), new String(buffer, from, length, UTF_8));
+      USUAL[slot & (USUAL.length - 1)] = length <= LONGEST_USUAL ? usual : null;
+    }
+    return usual.text;
+  }
+
+  /** Passes what {@link #bytes} or {@link #string} would read. */
+  public ByteReader skipBytes() {
+    take(count());
+    return this;
+  }
+
+  /** A copy of what was read from a position on. */
+  byte[] since(int from) {
+    return Arrays.copyOfRange(buffer, from, position);
   }
 
   public byte[] bytes() {

@@ -14,8 +14,17 @@ public final class ByteWriter {
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private byte[] buffer = new byte[128];
+  private byte[] buffer;
   private int size;
+
+  public ByteWriter() {
+    this(128);
+  }
+
+  /** With room for about so many bytes. */
+  public ByteWriter(int capacity) {
+    buffer = new byte[capacity];
+  }
 
   /** One byte for each seven bits. A negative number takes ten: see {@link #signed}. */
   public ByteWriter varint(long value) {

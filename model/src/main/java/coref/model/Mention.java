@@ -73,8 +73,7 @@ public record Mention(
 
   /** The type in the binary form, without decoding the rest. */
   public static Type typeOf(ByteReader in) {
-    in.bytes();
-    return (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
+    return (in.skipBytes().count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
   }
 
   /** The id, type and name in the binary form, as a mention that has nothing else. */

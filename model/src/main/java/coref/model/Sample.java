@@ -70,7 +70,7 @@ public final class Sample {
             mention.type().ordinal(),
             Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
     if (uniform.wants(id) || clans.wants(clan)) {
-      ByteWriter out = new ByteWriter();
+      ByteWriter out = new ByteWriter(512);
       trimmed(whole.get()).writeTo(out);
       if (out.size() <= MOST_BYTES) {
         byte[] bytes = out.toBytes();

@@ -23,6 +23,8 @@ import java.util.List;
  */
 record Block(long holders, List<Posting> listed) {
   static final int CAP = 24;
+  private static final int ID_BYTES = 5;
+  private static final byte[] NO_ROW = new byte[0];
 
   private static final Comparator<Posting> LARGEST_FIRST =
       (one, other) ->
@@ -32,9 +34,9 @@ record Block(long holders, List<Posting> listed) {
 
   /** The block in the row, which may be null, after the news. */
   static Block of(byte[] row, List<Posting> news) {
-    List<Posting> listed = new ArrayList<>();
+    List<Posting> listed = new ArrayList<>(news.size() + (row == null ? 0 : row.length / ID_BYTES));
     long holders = 0;
-    for (ByteReader in = new ByteReader(row == null ? new byte[0] : row); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
       long number = in.varint();
       int rank = (number & 1) == 0 ? 0 : in.count();
       if ((number & 1) == 1 && rank == 0) {
@@ -60,7 +62,7 @@ record Block(long holders, List<Posting> listed) {
         listed.add(posting);
       }
     }
-    if (!news.isEmpty()) {
+    if (!news.isEmpty() && listed.size() > 1) {
       listed.sort(LARGEST_FIRST);
     }
     return new Block(Math.max(holders, listed.size()), listed);
@@ -68,7 +70,7 @@ record Block(long holders, List<Posting> listed) {
 
   /** No bytes if nobody holds the key. */
   byte[] toRow() {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(ID_BYTES * Math.min(CAP, listed.size()) + 12);
     long unlisted = holders;
     int room = CAP;
     for (Posting posting : listed) {

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.rounds.Postings.News;
 import coref.inference.rounds.Postings.Posting;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -7,11 +8,10 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.model.Hashes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Brings the key index up to date, and pairs each changed entity with others that share a key. The
@@ -29,6 +29,12 @@ record Probe(Context context, boolean pairing) implements Stage {
   private static final int OTHERS = 4;
   private static final int VERY_LARGE = Postings.rank(64);
 
+  /** For each count, the numbers below it. */
+  private static final int[][] FIRST_PLACES =
+      IntStream.rangeClosed(0, Block.CAP)
+          .mapToObj(count -> IntStream.range(0, count).toArray())
+          .toArray(int[][]::new);
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
@@ -39,6 +45,9 @@ record Probe(Context context, boolean pairing) implements Stage {
         Posting::read,
         (key, news) -> {
           byte[] stored = shard.get(keys, key);
+          if (stored == null && news.size() == 1 && news.get(0).news() == News.LOOKS) {
+            return; // As for most keys: nobody else holds it.
+          }
           Block block = Block.of(stored, news);
           byte[] row = block.toRow();
           if (row.length == 0 && stored != null) {
@@ -58,7 +67,7 @@ record Probe(Context context, boolean pairing) implements Stage {
   /** Returns how many pairs it made. */
   private int pair(long key, Block block, int prober, Mail mail) {
     Posting ours = block.listed().get(prober);
-    LongArrayList hosts = new LongArrayList();
+    LongArrayList hosts = new LongArrayList(Math.min(prober + 1, Block.CAP));
     int visitors = 0;
     for (int other : others(key, block, prober)) {
       Posting theirs = block.listed().get(other);
@@ -81,20 +90,22 @@ record Probe(Context context, boolean pairing) implements Stage {
   }
 
   /** The places in the block that the prober looks at. */
-  private IntList others(long key, Block block, int prober) {
+  private int[] others(long key, Block block, int prober) {
     List<Posting> listed = block.listed();
-    IntList others = new IntArrayList();
-    boolean small = block.holders() <= Block.CAP;
-    for (int other = 0; other < listed.size() && (small || other < LARGEST); other++) {
-      if (block.holders() <= HOT || listed.get(other).rank() >= VERY_LARGE) {
-        others.add(other);
-      }
+    if (block.holders() <= Block.CAP) {
+      return FIRST_PLACES[listed.size()];
     }
-    if (!small && block.holders() <= HOT) {
-      long seed = context.seed(key ^ listed.get(prober).entity());
-      for (int draw = 0; draw < OTHERS; draw++) {
-        others.add(Math.floorMod(Hashes.of(seed, draw), listed.size()));
+    int largest = Math.min(LARGEST, listed.size());
+    if (block.holders() > HOT) {
+      while (largest > 0 && listed.get(largest - 1).rank() < VERY_LARGE) {
+        largest--;
       }
+      return FIRST_PLACES[largest];
+    }
+    int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS);
+    long seed = context.seed(key ^ listed.get(prober).entity());
+    for (int draw = 0; draw < OTHERS; draw++) {
+      others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), listed.size());
     }
     return others;
   }

@@ -34,8 +34,12 @@ record Score(Context context) implements Stage {
   /** A merge that loses less than this may pay once a newcomer has joined another entity. */
   private static final long NEAR = 15L * Model.NAT;
 
-  /** If one key is shared and a merge loses more than this, parts hardly ever change sides. */
-  private static final long HOPELESS = 25L * Model.NAT;
+  /**
+   * If a merge loses more than this, parts hardly ever change sides; sooner if one key is shared.
+   */
+  private static final long HOPELESS = 50L * Model.NAT;
+
+  private static final long HOPELESS_BY_ONE_KEY = 20L * Model.NAT;
 
   /**
    * The best that can be gained, and the key that leads to it.
@@ -106,10 +110,11 @@ record Score(Context context) implements Stage {
   private static Prospect prospect(Side host, Side visitor, Offer.Copy copy, Effort effort) {
     effort.score(Math.min(host.summary.size(), visitor.summary.size()));
     long[] keys = copy.keys();
-    long floor = !copy.close() ? 0 : keys.length == 1 ? -HOPELESS : -NEAR;
+    long floor = !copy.close() ? 0 : keys.length == 1 ? -HOPELESS_BY_ONE_KEY : -HOPELESS;
     long gain = host.summary.gainAbove(visitor.summary, floor);
     Prospect merge = new Prospect(keys[0], gain, gain > -NEAR && copy.close());
-    if (gain > 0 || !copy.close() || (keys.length == 1 && gain < -HOPELESS)) {
+    boolean mixed = host.summary.dissent() + visitor.summary.dissent() > 0 && keys.length > 1;
+    if (gain > 0 || !copy.close() || (gain < floor && !mixed)) {
       return merge;
     }
     return merge

@@ -8,7 +8,7 @@ import coref.model.ByteWriter;
  */
 public record Assignment(long entity, long page) {
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter().varint(Ids.flip(entity));
+    ByteWriter out = new ByteWriter(24).varint(Ids.flip(entity));
     return (page == Ids.NONE ? out : out.fixed64(page)).toBytes();
   }
 

@@ -14,7 +14,7 @@ public record Change(Assignment before, Mention replaced) {
   public static final Change NEW = new Change(null, null);
 
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = new ByteWriter(0);
     if (before != null) {
       out.bytes(before.toRow());
       if (replaced != null) {

@@ -14,7 +14,11 @@ public record Members(long[] handles, List<Page> pages) {
   public record Page(long id, int size) {}
 
   public long size() {
-    return handles.length + pages.stream().mapToLong(Page::size).sum();
+    long size = handles.length;
+    for (int i = 0; i < pages.size(); i++) {
+      size += pages.get(i).size();
+    }
+    return size;
   }
 
   public void writeTo(ByteWriter out) {

@@ -112,11 +112,8 @@ public final class LocalWorkers implements Workers, AutoCloseable {
     @Override
     public void scan(Table table, long first, long last, Visitor visitor) {
       PackedRows rows = tables.get(table.id());
-      long[] keys = rows == null ? new long[0] : rows.sortedKeys();
-      for (long key : keys) {
-        if (key >= first && (key > last || !visitor.visit(key, rows.get(key)))) {
-          return;
-        }
+      if (rows != null) {
+        rows.scan(first, last, visitor);
       }
     }
 

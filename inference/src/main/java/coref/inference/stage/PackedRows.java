@@ -1,9 +1,5 @@
 package coref.inference.stage;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,17 +13,13 @@ final class PackedRows {
   private static final int LARGEST_CHUNK = 1 << OFFSET_BITS;
 
   /** A place is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk. */
-  private final Long2LongOpenHashMap places = new Long2LongOpenHashMap();
+  private final SortedPlaces places = new SortedPlaces();
 
   private List<byte[]> chunks = new ArrayList<>();
   private int open = -1;
   private int used;
   private long written;
   private long dead;
-
-  PackedRows() {
-    places.defaultReturnValue(-1);
-  }
 
   byte[] get(long key) {
     long place = places.get(key);
@@ -39,13 +31,11 @@ final class PackedRows {
   }
 
   void delete(long key) {
-    release(places.remove(key));
+    release(places.put(key, SortedPlaces.NONE));
   }
 
-  long[] sortedKeys() {
-    long[] keys = places.keySet().toLongArray();
-    LongArrays.radixSort(keys);
-    return keys;
+  void scan(long first, long last, Rows.Visitor visitor) {
+    places.scan(first, last, (key, place) -> visitor.visit(key, read(chunks, place)));
   }
 
   private long append(byte[] row) {
@@ -71,22 +61,20 @@ final class PackedRows {
     return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
   }
 
-  /** Counts the row's bytes as dead, and repacks when a third of all are. */
+  /** Counts the row's bytes as dead, and repacks when half of all are. */
   private void release(long place) {
     if (place < 0) {
       return;
     }
     int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
     dead += length < 0 ? read(chunks, place).length : length;
-    if (3 * dead > written + places.size()) {
+    if (2 * dead > written + places.size()) {
       List<byte[]> old = chunks;
       chunks = new ArrayList<>();
       open = -1;
       written = 0;
       dead = 0;
-      for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(places)) {
-        entry.setValue(append(read(old, entry.getLongValue())));
-      }
+      places.replaceAll(kept -> append(read(old, kept)));
     }
   }
 }

@@ -3,6 +3,9 @@ package coref.inference.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.People;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -14,7 +17,7 @@ final class PackedRowsTest {
     PackedRows rows = new PackedRows();
     TreeMap<Long, byte[]> expected = new TreeMap<>();
     for (int step = 0; step < 20_000; step++) {
-      long key = random.nextLong(300);
+      long key = random.nextLong(1 + step / 8);
       assertThat(rows.get(key)).isEqualTo(expected.get(key));
       if (random.nextInt(4) == 0) {
         rows.delete(key);
@@ -25,7 +28,12 @@ final class PackedRowsTest {
         rows.put(key, row);
         expected.put(key, row);
       }
+      if (step % 5000 == 4999) {
+        List<Long> keys = new ArrayList<>();
+        rows.scan(
+            key, key + 400, (at, row) -> Arrays.equals(row, expected.get(at)) && keys.add(at));
+        assertThat(keys).containsExactlyElementsOf(expected.subMap(key, key + 401).keySet());
+      }
     }
-    assertThat(rows.sortedKeys()).containsExactly(expected.keySet().toArray(Long[]::new));
   }
 }
