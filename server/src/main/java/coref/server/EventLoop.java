@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** The one thread that does all of a process's networking. What only it touches needs no locks. */
+/** One thread that does networking. What only it touches needs no locks. */
 public final class EventLoop implements Executor, AutoCloseable {
   private final Vertx vertx =
       Vertx.vertx(

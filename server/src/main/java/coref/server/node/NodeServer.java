@@ -73,7 +73,7 @@ public final class NodeServer implements Deployment {
     cluster = new ClusterView(node.id(), curator);
     server =
         new ShardServer(
-            new SegmentFolder(node.segments(), storage.blobs()), storage.pointer(), loop);
+            new SegmentFolder(node.segments(), storage.blobs()), storage.pointer());
     reads = new HedgedReads(loop, node.id(), SUSPICION);
     neighbours = new Neighbours(loop, node.secret(), cluster::members);
     backlog = new SharedBacklog(node.id(), this::backlogOf);
@@ -134,7 +134,8 @@ public final class NodeServer implements Deployment {
   private void serve() throws IOException {
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
-    new PeerServer(loop, node.secret(), this::answer)
+    // On a loop of its own, so that the gateway goes on if this node's disk stands still.
+    new PeerServer(new EventLoop(), node.secret(), this::answer)
         .listen(node.address().socket(Port.SHARD_SERVER));
     Tokens tokens = new Tokens(node.secret().adminToken());
     URI url = gateway.listen(loop, listener(node), tokens);
@@ -157,7 +158,7 @@ public final class NodeServer implements Deployment {
   private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
     return switch (call) {
       case PING -> completedFuture(NOTHING);
-      case READ -> server.answer(ShardRead.fromBytes(payload));
+      case READ -> server.answerHereIfQuick(ShardRead.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
     };

@@ -20,7 +20,7 @@ public final class PeerServer {
   /** A peer that vanished without a word is let go of after this long. */
   private static final int IDLE_SECONDS = 600;
 
-  /** Called on the event loop, so it must not block. */
+  /** Called on the event loop. While it blocks, this node is silent to all its peers. */
   public interface Service {
     CompletableFuture<byte[]> answer(Call call, byte[] payload);
   }

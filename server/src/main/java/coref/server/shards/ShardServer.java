@@ -2,7 +2,6 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
@@ -31,22 +30,16 @@ import org.apache.curator.utils.ThreadUtils;
  */
 public final class ShardServer implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
   private final SegmentFolder folder;
   private final EpochPointer pointer;
   private final Map<Key, Opened> views = new HashMap<>();
   private final Pool loading = Pool.yielding("load", 8);
   private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
-  private final Reader forQueries;
+  private final Readers readers = new Readers(queries, System::nanoTime);
   private final Pool streams = Pool.yielding("stream", Math.max(Pool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
-
-  /** Runs a read where it may wait for the disk. */
-  private interface Reader {
-    CompletableFuture<byte[]> call(Callable<byte[]> read);
-  }
 
   /** A stack by its name: all of it, or only the record. */
   private record Key(long stack, boolean record) {}
@@ -64,29 +57,36 @@ public final class ShardServer implements AutoCloseable {
     }
   }
 
-  /** A server for gateways in this process alone. Its replies come on the threads that read. */
   public ShardServer(SegmentFolder folder, EpochPointer pointer) {
-    this(folder, pointer, pool -> pool::call);
-  }
-
-  /** A node's server. Its replies to queries come on the event loop, and together if they can. */
-  public ShardServer(SegmentFolder folder, EpochPointer pointer, EventLoop loop) {
-    this(folder, pointer, pool -> new Convoys(loop, pool, LONGEST_WAIT)::call);
-  }
-
-  private ShardServer(SegmentFolder folder, EpochPointer pointer, Function<Pool, Reader> through) {
     this.pointer = pointer;
     this.folder = folder;
-    this.forQueries = through.apply(queries);
     var unused = sweeper.scheduleWithFixedDelay(this::sweep, 5, 5, SECONDS);
   }
 
+  /** Never blocks. */
   public CompletableFuture<byte[]> answer(ShardRead read) {
-    Reader reader = read.bulk() ? streams::call : forQueries;
+    return answer(read, null);
+  }
+
+  /** For the one thread that serves other nodes. It may stand still with the disk: they hedge. */
+  public CompletableFuture<byte[]> answerHereIfQuick(ShardRead read) {
+    return answer(read, Thread.currentThread());
+  }
+
+  private CompletableFuture<byte[]> answer(ShardRead read, Thread mayBlock) {
     return using(
         new Key(read.stack(), read.bulk()),
         () -> stackOf(read),
-        view -> reader.call(() -> ShardAnswers.answer(view, read.generation(), read.request())));
+        view -> {
+          Callable<byte[]> work =
+              () -> ShardAnswers.answer(view, read.generation(), read.request());
+          if (read.bulk()) {
+            return streams.call(work);
+          }
+          return Thread.currentThread() == mayBlock
+              ? readers.hereIfQuick(work)
+              : readers.elsewhere(work);
+        });
   }
 
   private List<Segment> stackOf(ShardRead read) throws IOException {
