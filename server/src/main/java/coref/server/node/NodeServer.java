@@ -72,9 +72,8 @@ public final class NodeServer implements Deployment {
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
     server =
-        new ShardServer(
-            new SegmentFolder(node.segments(), storage.blobs()), storage.pointer());
-    reads = new HedgedReads(loop, node.id(), SUSPICION);
+        new ShardServer(new SegmentFolder(node.segments(), storage.blobs()), storage.pointer());
+    reads = new HedgedReads(loop, node.id(), SUSPICION, System::nanoTime);
     neighbours = new Neighbours(loop, node.secret(), cluster::members);
     backlog = new SharedBacklog(node.id(), this::backlogOf);
   }

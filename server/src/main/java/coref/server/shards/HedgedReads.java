@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
 
 /**
  * Reads a shard from whichever of its copies answers. The next copy is asked as soon as the one
@@ -23,7 +24,8 @@ import java.util.concurrent.CompletionException;
  * rationed, since in an overload every read is late, and asking twice would double the load.
  *
  * <p>A message costs more than the reads in it. So reads that begin together go first to as few
- * nodes as will do: this one, then the one that holds the most of the rest, and so on.
+ * nodes as will do: this one, then the one that holds the most of the rest for its {@linkplain
+ * Delays delay}, and so on.
  */
 public final class HedgedReads {
   /**
@@ -63,14 +65,18 @@ public final class HedgedReads {
   private final EventLoop loop;
   private final String self;
   private final Duration suspicion;
+  private final LongSupplier clock;
   private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
+
+  private final Delays delays = new Delays();
 
   /** In reads. */
   private int credit = HEDGES_SAVED * READS_PER_HEDGE;
 
   /** A node that lost is asked last for as long as the suspicion lasts. */
-  public HedgedReads(EventLoop loop, String self, Duration suspicion) {
+  public HedgedReads(EventLoop loop, String self, Duration suspicion, LongSupplier nanoClock) {
+    this.clock = nanoClock;
     this.self = self;
     this.beginning = new Gatherer<>(loop, this::begin);
     this.loop = loop;
@@ -85,13 +91,13 @@ public final class HedgedReads {
   }
 
   private void begin(List<Race> races) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
 
     credit = Math.min(credit + races.size(), HEDGES_SAVED * READS_PER_HEDGE);
 
     List<Race> waiting = new ArrayList<>(races);
-    for (String node = self; node != null; node = mostUseful(waiting)) {
+    for (String node = self; node != null; node = mostUseful(waiting, now)) {
       String first = node;
       if (!lostAt.containsKey(first)) {
         waiting.removeIf(race -> race.startAt(first));
@@ -100,17 +106,21 @@ public final class HedgedReads {
     waiting.forEach(Race::start);
   }
 
-  /** The node that could answer the most of these reads, or null if only suspects could. */
-  private String mostUseful(List<Race> races) {
+  /**
+   * The node that could answer the most of these reads for its cost, or null if only suspects
+   * could.
+   */
+  private String mostUseful(List<Race> races, long now) {
     Map<String, Integer> uses = new HashMap<>();
     String best = null;
-    int most = 0;
+    double most = 0;
     for (Race race : races) {
       for (String node : race.nodes) {
         int count = lostAt.containsKey(node) ? 0 : uses.merge(node, 1, Integer::sum);
-        if (count > most) {
+        double use = count / delays.cost(node, now);
+        if (use > most) {
           best = node;
-          most = count;
+          most = use;
         }
       }
     }
@@ -123,7 +133,7 @@ public final class HedgedReads {
     private final List<String> nodes;
     private final Patience patience;
     private final Attempt attempt;
-    private final long began = System.nanoTime();
+    private final long began = clock.getAsLong();
     private int asked;
     private int failed;
     private boolean busy;
@@ -156,6 +166,7 @@ public final class HedgedReads {
 
     private void askNext() {
       int index = asked++;
+      long sent = clock.getAsLong();
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
@@ -164,7 +175,8 @@ public final class HedgedReads {
       var unused =
           completedFuture(nodes.get(index))
               .thenCompose(attempt::at)
-              .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
+              .whenCompleteAsync(
+                  (reply, failure) -> ended(index, sent, reply, failure), loop::soonest);
     }
 
     private void hedge() {
@@ -177,9 +189,12 @@ public final class HedgedReads {
       }
     }
 
-    private void ended(int index, byte[] reply, Throwable failure) {
+    private void ended(int index, long sent, byte[] reply, Throwable failure) {
+      if (failure == null && !patience.equals(Patience.BULK)) {
+        delays.answered(nodes.get(index), sent, clock.getAsLong());
+      }
       if (result.isDone()) {
-        if (failure == null && System.nanoTime() - began < suspicion.toNanos() / FORGIVING_PART) {
+        if (failure == null && clock.getAsLong() - began < suspicion.toNanos() / FORGIVING_PART) {
           lostAt.remove(nodes.get(index));
         }
         return;
@@ -187,7 +202,7 @@ public final class HedgedReads {
       busy |= failure != null && BusyException.is(failure);
       if (failure == null) {
         loop.vertx().cancelTimer(timer);
-        nodes.subList(0, index).forEach(loser -> lostAt.put(loser, System.nanoTime()));
+        nodes.subList(0, index).forEach(loser -> lostAt.put(loser, clock.getAsLong()));
         result.complete(reply);
       } else if (++failed == nodes.size()) {
         giveUp(

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class HedgedReadsTest {
   private static final Duration NEVER = Duration.ofHours(1);
 
   private final EventLoop loop = new EventLoop();
-  private final HedgedReads reads = new HedgedReads(loop, "self", NEVER);
+  private final AtomicLong nanos = new AtomicLong();
+  private final HedgedReads reads = new HedgedReads(loop, "self", NEVER, nanos::get);
   private final List<String> asked = new CopyOnWriteArrayList<>();
 
   private final CompletableFuture<byte[]> stalled = new CompletableFuture<>();
@@ -41,6 +43,7 @@ class HedgedReadsTest {
 
   private CompletableFuture<byte[]> ask(String node) {
     asked.add(node);
+    nanos.addAndGet(node.equals("slow") ? Duration.ofMillis(30).toNanos() : 0);
     return switch (node) {
       case "paused" -> new CompletableFuture<>();
       case "stalled" -> stalled;
@@ -87,6 +90,19 @@ class HedgedReadsTest {
   void eachOfAPausedNodesReadsGoesToItsOwnOtherCopy() throws Exception {
     readTogether(new Patience(SOON, NEVER), "a paused", "b paused");
     assertThat(asked).containsExactly("paused", "paused", "a", "b");
+  }
+
+  @Test
+  void aSlowCopyIsSparedForAWhile() throws Exception {
+    Patience patience = new Patience(NEVER, NEVER);
+    assertThat(read(patience, "slow", "b")).isEqualTo("slow");
+    readTogether(patience, "slow b", "slow c");
+    assertThat(asked).containsExactly("slow", "b", "c");
+
+    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    asked.clear();
+    readTogether(patience, "slow b", "slow c");
+    assertThat(asked).containsExactly("slow", "slow");
   }
 
   @Test
