@@ -31,7 +31,7 @@ final class QueryCost {
     Service service = new Service(urls, System.getenv("COREF_TOKEN"), 1, () -> Duration.ZERO);
     CorefClient client = service.client();
     Questions questions = new Questions(corpus, client);
-    try (Analysts analysts = new Analysts(service, questions, new Audit(new Verdict()), rate)) {
+    try (Analysts analysts = new Analysts(service, questions, new Audit(new RunVerdict()), rate)) {
       for (int spell = 0; spell < Integer.parseInt(args[3]); spell++) {
         double cpu = sum(urls, "process_cpu_seconds_total");
         double remembered = sum(urls, "coref_remembered_replies_total");

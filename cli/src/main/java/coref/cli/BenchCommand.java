@@ -7,10 +7,10 @@ import com.google.common.io.RecursiveDeleteOption;
 import coref.cli.bench.LocalNodes;
 import coref.cli.bench.MainJob;
 import coref.cli.bench.Result;
+import coref.cli.bench.ResultText;
 import coref.cli.bench.Service;
-import coref.cli.bench.Summary;
 import coref.cluster.node.LocalCluster;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.model.BadInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -168,7 +168,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     return new MainJob.Plan(
         corpus.recipe(),
-        new Part(part, parts),
+        new CorpusPart(part, parts),
         queries,
         warmUp,
         pace,
@@ -201,7 +201,7 @@ final class BenchCommand implements Callable<Integer> {
       out.println(mapper.writerWithDefaultPrettyPrinter().writeValueAsString(result));
       out.flush();
     }
-    new Summary(json ? spec.commandLine().getErr() : out).print(result);
+    new ResultText(json ? spec.commandLine().getErr() : out).print(result);
   }
 
   private void log(String message) {

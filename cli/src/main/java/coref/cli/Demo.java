@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.FormatMethod;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.corpus.evaluation.FileEvaluation;
@@ -79,7 +79,7 @@ final class Demo {
     step(
         "Make up a register of people and companies",
         "generate --mentions " + corpus.size(0) + " --out DIR");
-    new CorpusFolder(corpus, Part.WHOLE, CORES).write(files, written -> {});
+    new CorpusFolder(corpus, CorpusPart.WHOLE, CORES).write(files, written -> {});
     say(
         "%,d mentions of history and %,d of one more day, with typos,",
         corpus.size(0), corpus.size(1));

@@ -3,11 +3,11 @@ package coref.cli;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
 import coref.corpus.evaluation.AssignmentFile;
+import coref.corpus.evaluation.CorpusSlice;
 import coref.corpus.evaluation.DayEvaluation;
 import coref.corpus.evaluation.FileEvaluation;
 import coref.corpus.evaluation.Scores;
 import coref.corpus.evaluation.Scores.Measure;
-import coref.corpus.evaluation.Slice;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -57,14 +57,14 @@ final class EvaluateCommand implements Runnable {
     out.flush();
   }
 
-  private Map<Slice, Scores> slices() {
+  private Map<CorpusSlice, Scores> slices() {
     Corpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     new AssignmentFile(predicted).forEach(evaluation::add);
     return evaluation.scores();
   }
 
-  static String describe(Map<Slice, Scores> slices, boolean json) {
+  static String describe(Map<CorpusSlice, Scores> slices, boolean json) {
     StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
     slices.forEach(
         (slice, scores) ->

@@ -2,7 +2,7 @@ package coref.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.corpus.Corpus;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.evaluation.SharedEvaluation;
 import coref.corpus.evaluation.SharedEvaluation.Share;
 import java.io.IOException;
@@ -43,13 +43,13 @@ final class EvaluateSharesCommand {
       @Parameters(arity = "1..*", paramLabel = "ASSIGNMENTS.tsv") List<Path> files)
       throws IOException {
     new SharedEvaluation(new Corpus(corpus.recipe()))
-        .split(files, new Part(machine.part, machine.parts), out);
+        .split(files, new CorpusPart(machine.part, machine.parts), out);
   }
 
   @Command(description = "Step 2, for each share, with the files from all machines: prints sums.")
   void score(@Mixin Machine machine, @Parameters(paramLabel = "SHARE") Path folder)
       throws IOException {
-    Share share = SharedEvaluation.score(folder, new Part(machine.part, machine.parts));
+    Share share = SharedEvaluation.score(folder, new CorpusPart(machine.part, machine.parts));
     print(JSON.writeValueAsString(share));
   }
 

@@ -2,7 +2,7 @@ package coref.cli;
 
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,7 +59,7 @@ final class GenerateCommand implements Callable<Integer> {
     if (Files.exists(out) && !Files.isDirectory(out)) {
       throw new BadInputException(out + " is a file; give --out a folder");
     }
-    Part chosen = part == null ? Part.WHOLE : new Part(part.index, part.count);
+    CorpusPart chosen = part == null ? CorpusPart.WHOLE : new CorpusPart(part.index, part.count);
     new CorpusFolder(new Corpus(recipe.recipe()), chosen, threads).write(out, this::progress);
     spec.commandLine().getErr().println("wrote " + written + " mentions to " + out);
     return 0;

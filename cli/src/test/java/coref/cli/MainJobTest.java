@@ -11,8 +11,8 @@ import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
+import coref.corpus.evaluation.CorpusSlice;
 import coref.corpus.evaluation.DayEvaluation;
-import coref.corpus.evaluation.Slice;
 import coref.model.Mention;
 import coref.model.factors.Ties;
 import coref.server.client.CorefClient;
@@ -213,7 +213,7 @@ class MainJobTest {
     assertThat(entityOf).hasSize(BASE + day * DAY);
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     entityOf.forEach(evaluation::add);
-    assertThat(evaluation.scores().get(Slice.OVERALL).bCubed().f1()).isGreaterThan(0.85);
+    assertThat(evaluation.scores().get(CorpusSlice.OVERALL).bCubed().f1()).isGreaterThan(0.85);
     assertAnswersAgree(entityOf, day, nodes);
   }
 

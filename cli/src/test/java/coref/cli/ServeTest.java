@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.Jvm;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.corpus.evaluation.FileEvaluation;
@@ -62,7 +62,7 @@ class ServeTest {
   void aBaseAndItsDaysAreResolvedAnsweredAndVerifiedThoughTheServiceIsKilled() throws Exception {
     Path files = folder.resolve("corpus");
     Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 7, 6000).withDays(DAYS, 500));
-    new CorpusFolder(corpus, Part.WHOLE, 1).write(files, written -> {});
+    new CorpusFolder(corpus, CorpusPart.WHOLE, 1).write(files, written -> {});
     serve();
     assertThat(Files.readString(folder.resolve("serve.err"))).contains("one fsynced copy");
     assertThat(coref("ingest", CorpusFolder.file(files, 0), "--wait").out)

@@ -1,8 +1,8 @@
 package coref.corpus;
 
 import coref.corpus.filings.Calendar;
-import coref.corpus.filings.Clerk;
 import coref.corpus.filings.Filing;
+import coref.corpus.filings.FilingClerk;
 import coref.corpus.filings.Schedule;
 import coref.corpus.world.Circle;
 import coref.corpus.world.Dice;
@@ -28,13 +28,13 @@ public final class Corpus {
   private final Recipe recipe;
   private final Calendar calendar;
   private final Schedule schedule;
-  private final Clerk clerk;
+  private final FilingClerk clerk;
 
   public Corpus(Recipe recipe) {
     this.recipe = recipe;
     calendar = new Calendar(recipe.mentions(), recipe.dayMentions());
     schedule = new Schedule(recipe.seed(), calendar, recipe.hotNameShare(), recipe.giantShare());
-    clerk = new Clerk(recipe.seed(), recipe.profile() == Profile.TEXT);
+    clerk = new FilingClerk(recipe.seed(), recipe.profile() == Profile.TEXT);
   }
 
   public Recipe recipe() {
@@ -53,7 +53,7 @@ public final class Corpus {
     return one.get(0);
   }
 
-  public void forEach(int day, Part part, Consumer<Planted> consumer) {
+  public void forEach(int day, CorpusPart part, Consumer<Planted> consumer) {
     forEach(day, part.from(size(day)), part.to(size(day)), consumer);
   }
 
@@ -115,11 +115,12 @@ public final class Corpus {
    * The analysts' question with this number; there is no last one. Popularity follows Zipf's law
    * over the base's mentions, so large entities are asked for more often too.
    */
-  public Query query(long number) {
+  public PlantedQuery query(long number) {
     Dice dice = new Dice(recipe.seed()).about("queries");
     long rank = dice.about(number).zipf(recipe.mentions(), 10);
     Dice question = dice.about("rank").about(rank);
-    return new Query(mention(0, question.below(recipe.mentions())).mention(), question.chance(0.5));
+    return new PlantedQuery(
+        mention(0, question.below(recipe.mentions())).mention(), question.chance(0.5));
   }
 
   /** Whether the entity is one of those that some day's evidence joins or splits. */

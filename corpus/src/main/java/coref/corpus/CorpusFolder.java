@@ -30,10 +30,10 @@ public final class CorpusFolder {
   private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator(null);
 
   private final Corpus corpus;
-  private final Part part;
+  private final CorpusPart part;
   private final int threads;
 
-  public CorpusFolder(Corpus corpus, Part part, int threads) {
+  public CorpusFolder(Corpus corpus, CorpusPart part, int threads) {
     this.corpus = corpus;
     this.part = part;
     this.threads = threads;
@@ -135,7 +135,7 @@ public final class CorpusFolder {
     long queries = Math.min(100_000, Math.max(1000, corpus.size(0) / 20));
     try (JsonGenerator json = JSON.createGenerator(Files.newOutputStream(file))) {
       for (long number = part.from(queries); number < part.to(queries); number++) {
-        Query query = corpus.query(number);
+        PlantedQuery query = corpus.query(number);
         json.writeStartObject();
         if (query.byName()) {
           json.writeStringField("name", query.mention().name());

@@ -19,10 +19,10 @@ class CorpusFolderTest {
   @Test
   void thePartsJoinedAreTheWholeOnAnyNumberOfThreads() throws IOException {
     Corpus corpus = new Corpus(Recipe.of(Profile.SKEWED, 7, 9001).withDays(2, 271));
-    Path whole = write(corpus, Part.WHOLE, 4, "whole");
+    Path whole = write(corpus, CorpusPart.WHOLE, 4, "whole");
     List<Path> parts = new ArrayList<>();
     for (int i = 0; i < 7; i++) {
-      parts.add(write(corpus, new Part(i, 7), 1, "part" + i));
+      parts.add(write(corpus, new CorpusPart(i, 7), 1, "part" + i));
     }
     for (String file : List.of("base.ndjson", "day1.ndjson", "day2.ndjson", "queries.ndjson")) {
       assertThat(joined(parts, file)).isNotEmpty().isEqualTo(joined(List.of(whole), file));
@@ -35,7 +35,7 @@ class CorpusFolderTest {
   @ValueSource(ints = {1, 39, 161, 3000})
   void theTruthHasEachMentionOfEachFileOnce(int mentions) throws IOException {
     Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 7, mentions));
-    Path out = write(corpus, Part.WHOLE, 2, "corpus");
+    Path out = write(corpus, CorpusPart.WHOLE, 2, "corpus");
     List<String> expected = new ArrayList<>();
     for (int day = 0; day <= Recipe.DEFAULT_DAYS; day++) {
       long read =
@@ -53,13 +53,13 @@ class CorpusFolderTest {
   @Test
   void aCorpusWithFewerDaysLeavesNoneOfTheOneItReplaces() throws IOException {
     Recipe recipe = Recipe.of(Profile.ORDINARY, 7, 100);
-    write(new Corpus(recipe), Part.WHOLE, 1, "corpus");
-    Path out = write(new Corpus(recipe.withDays(1, 3)), Part.WHOLE, 1, "corpus");
+    write(new Corpus(recipe), CorpusPart.WHOLE, 1, "corpus");
+    Path out = write(new Corpus(recipe.withDays(1, 3)), CorpusPart.WHOLE, 1, "corpus");
     assertThat(out.toFile().list((dir, name) -> name.startsWith("day")))
         .containsExactly("day1.ndjson");
   }
 
-  private Path write(Corpus corpus, Part part, int threads, String name) throws IOException {
+  private Path write(Corpus corpus, CorpusPart part, int threads, String name) throws IOException {
     new CorpusFolder(corpus, part, threads).write(folder.resolve(name), mentions -> {});
     return folder.resolve(name);
   }

@@ -218,7 +218,7 @@ class CorpusTest {
     Corpus huge = new Corpus(Recipe.of(Profile.SKEWED, SEED, 3_000_000_000L));
     for (int day : new int[] {0, 10}) {
       List<Planted> last = new ArrayList<>();
-      huge.forEach(day, new Part(999_999, 1_000_000), last::add);
+      huge.forEach(day, new CorpusPart(999_999, 1_000_000), last::add);
       assertThat(last).hasSize(day == 0 ? 3000 : 90);
       for (int i = 0; i < last.size(); i++) {
         assertThat(huge.mention(day, huge.size(day) - last.size() + i)).isEqualTo(last.get(i));
@@ -246,15 +246,15 @@ class CorpusTest {
 
   @Test
   void aFewQuestionsAreAskedOftenAndMostRarely() {
-    List<Query> queries = LongStream.range(0, 5000).mapToObj(corpus::query).toList();
+    List<PlantedQuery> queries = LongStream.range(0, 5000).mapToObj(corpus::query).toList();
     Collection<Long> repeats = count(queries, query -> query.mention().id()).values();
     assertThat(repeats).anyMatch(times -> times > 25).hasSizeGreaterThan(2000);
-    assertThat(share(queries, Query::byName)).isBetween(0.35, 0.65);
+    assertThat(share(queries, PlantedQuery::byName)).isBetween(0.35, 0.65);
   }
 
   private static List<Planted> all(Corpus corpus, int day) {
     List<Planted> mentions = new ArrayList<>();
-    corpus.forEach(day, Part.WHOLE, mentions::add);
+    corpus.forEach(day, CorpusPart.WHOLE, mentions::add);
     return mentions;
   }
 

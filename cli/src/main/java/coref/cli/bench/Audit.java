@@ -43,7 +43,7 @@ final class Audit {
    */
   record Answer(int status, long epoch, long floor, byte[] body) {}
 
-  private final Verdict verdict;
+  private final RunVerdict verdict;
 
   /** By epoch and mention: the entities among which every answer so far allows it to be. */
   private final NavigableMap<Long, Map<String, Set<String>>> claims = new TreeMap<>();
@@ -51,7 +51,7 @@ final class Audit {
   private long answers;
   private long wrong;
 
-  Audit(Verdict verdict) {
+  Audit(RunVerdict verdict) {
     this.verdict = verdict;
   }
 

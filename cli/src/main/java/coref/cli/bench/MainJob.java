@@ -3,7 +3,7 @@ package coref.cli.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.bench.Result.CatchUp;
 import coref.corpus.Corpus;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Recipe;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
@@ -46,7 +46,7 @@ public final class MainJob {
    */
   public record Plan(
       Recipe recipe,
-      Part part,
+      CorpusPart part,
       int queriesPerSecond,
       int warmUpSeconds,
       int pace,
@@ -60,7 +60,7 @@ public final class MainJob {
   private final Consumer<String> log;
   private final CorefClient client;
   private final int parallel;
-  private final Verdict verdict = new Verdict();
+  private final RunVerdict verdict = new RunVerdict();
   private final Audit audit = new Audit(verdict);
   private final Filings filings;
   private final int firstDay;
@@ -197,7 +197,7 @@ public final class MainJob {
       Percentiles latencies = analysts.stop().get("all");
       log.accept(
           "warming up, with no ingest: "
-              + (latencies == null ? "no queries" : Summary.inShort(latencies)));
+              + (latencies == null ? "no queries" : ResultText.inShort(latencies)));
     }
   }
 

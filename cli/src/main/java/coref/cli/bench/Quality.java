@@ -2,9 +2,9 @@ package coref.cli.bench;
 
 import coref.corpus.Corpus;
 import coref.corpus.Truth;
+import coref.corpus.evaluation.CorpusSlice;
 import coref.corpus.evaluation.DayEvaluation;
 import coref.corpus.evaluation.Scores;
-import coref.corpus.evaluation.Slice;
 import coref.inference.batch.Resolver;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Ids;
@@ -21,8 +21,16 @@ import java.util.Map;
 /** Judges an export of the base and the days up to the last against the planted truth. */
 public final class Quality {
   /** How far each slice's F1 may fall short of resolving from scratch. */
-  private static final Map<Slice, Double> TOLERANCE =
-      Map.of(Slice.OVERALL, 0.005, Slice.DAY, 0.005, Slice.TOUCHED, 0.005, Slice.REVISED, 0.02);
+  private static final Map<CorpusSlice, Double> TOLERANCE =
+      Map.of(
+          CorpusSlice.OVERALL,
+          0.005,
+          CorpusSlice.DAY,
+          0.005,
+          CorpusSlice.TOUCHED,
+          0.005,
+          CorpusSlice.REVISED,
+          0.02);
 
   private static final double MOST_RENAMED = 0.001;
   private static final int SHARDS = 64;
@@ -36,9 +44,9 @@ public final class Quality {
   private final int firstDay;
   private final int lastDay;
   private final Path export;
-  private final Verdict verdict;
+  private final RunVerdict verdict;
 
-  Quality(Filings filings, int firstDay, int lastDay, Path export, Verdict verdict) {
+  Quality(Filings filings, int firstDay, int lastDay, Path export, RunVerdict verdict) {
     this.filings = filings;
     this.corpus = filings.corpus();
     this.firstDay = firstDay;
@@ -50,8 +58,8 @@ public final class Quality {
   List<Row> score(boolean againstScratch) throws IOException {
     DayEvaluation service = new DayEvaluation(corpus, firstDay, lastDay);
     Assignments.readExport(export, service::add);
-    Map<Slice, Scores> found = service.scores();
-    Map<Slice, Scores> scratch = againstScratch ? fromScratch() : Map.of();
+    Map<CorpusSlice, Scores> found = service.scores();
+    Map<CorpusSlice, Scores> scratch = againstScratch ? fromScratch() : Map.of();
     List<Row> rows = new ArrayList<>();
     found.forEach(
         (slice, scores) -> {
@@ -79,7 +87,7 @@ public final class Quality {
     return rows;
   }
 
-  private Map<Slice, Scores> fromScratch() {
+  private Map<CorpusSlice, Scores> fromScratch() {
     int threads = Runtime.getRuntime().availableProcessors();
     Filings source = filings;
     long mentions = filings.through(lastDay);

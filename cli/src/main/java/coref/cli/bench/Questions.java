@@ -5,7 +5,7 @@ import static coref.server.client.CorefClient.encode;
 import coref.cli.bench.Question.Kind;
 import coref.corpus.Corpus;
 import coref.corpus.Planted;
-import coref.corpus.Query;
+import coref.corpus.PlantedQuery;
 import coref.model.Mention;
 import coref.server.client.CorefClient;
 import java.io.IOException;
@@ -66,7 +66,7 @@ final class Questions {
     if (slot % 12 == 7) {
       return new Question(Kind.ENTITY, "/v1/entities/" + lastFound, null);
     }
-    Query query = corpus.query(number);
+    PlantedQuery query = corpus.query(number);
     Mention mention = query.mention();
     if (!query.byName()) {
       return lookUp(mention);

@@ -25,7 +25,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** RFC 4180 with a header, plain or gzipped. The header shows which separator is in use. */
-final class CsvTable implements Table {
+final class CsvTable implements InputTable {
   private static final String SEPARATORS = ",\t;|";
   private static final int HEADER_CHARS = 1 << 16;
   private static final int BYTE_ORDER_MARK = 0xFEFF;

@@ -130,7 +130,7 @@ final class Layout {
   }
 
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
-  Mention mention(Table.Row row, String place) {
+  Mention mention(InputTable.Row row, String place) {
     if (row.cells().size() != header.size()) {
       throw new BadInputException(
           "the row has %d values and the header %d; put a value that holds the separator in quotes"
@@ -155,7 +155,7 @@ final class Layout {
     return new Mention(id, doc, type, name, values, context, revision, Map.of());
   }
 
-  private static String join(Table.Row row, List<Integer> columns) {
+  private static String join(InputTable.Row row, List<Integer> columns) {
     if (columns.size() == 1) {
       return row.cells().get(columns.get(0)).strip();
     }

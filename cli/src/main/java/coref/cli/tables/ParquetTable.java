@@ -22,7 +22,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
 /** A Parquet file, read one row group at a time. */
-final class ParquetTable implements Table {
+final class ParquetTable implements InputTable {
   private static final String NOT_PARQUET = "this is not Parquet, or is cut short; fetch it again";
 
   private final ParquetFileReader file;

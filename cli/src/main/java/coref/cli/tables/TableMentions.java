@@ -17,7 +17,7 @@ public final class TableMentions implements Closeable {
   private static final int SKIPS_SHOWN = 10;
 
   private final Path file;
-  private final Table table;
+  private final InputTable table;
   private final Layout layout;
   private final boolean lenient;
   private final Consumer<String> notes;
@@ -25,7 +25,8 @@ public final class TableMentions implements Closeable {
   private Mention mention;
   private long skipped;
 
-  TableMentions(Path file, Table table, Mapping mapping, boolean lenient, Consumer<String> notes)
+  TableMentions(
+      Path file, InputTable table, Mapping mapping, boolean lenient, Consumer<String> notes)
       throws IOException {
     this.file = file;
     this.table = table;
@@ -58,14 +59,14 @@ public final class TableMentions implements Closeable {
       if (Files.isDirectory(file) || !Files.isReadable(file)) {
         throw new BadInputException("no such file, or not readable; check the path");
       }
-      Table table = format == TableFormat.CSV ? csv(file, encoding) : new ParquetTable(file);
+      InputTable table = format == TableFormat.CSV ? csv(file, encoding) : new ParquetTable(file);
       return new TableMentions(file, table, mapping, lenient, notes);
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage());
     }
   }
 
-  private static Table csv(Path file, Charset encoding) throws IOException {
+  private static InputTable csv(Path file, Charset encoding) throws IOException {
     InputStream in = Files.newInputStream(file);
     try {
       return new CsvTable(in, encoding);
@@ -78,7 +79,7 @@ public final class TableMentions implements Closeable {
   /** Moves to the next mention, or returns false at the end. */
   public boolean next() throws IOException {
     try {
-      for (Table.Row row; (row = table.next()) != null; ) {
+      for (InputTable.Row row; (row = table.next()) != null; ) {
         if (take(row)) {
           return true;
         }
@@ -95,7 +96,7 @@ public final class TableMentions implements Closeable {
     return false;
   }
 
-  private boolean take(Table.Row row) {
+  private boolean take(InputTable.Row row) {
     try {
       // By way of JSON, so that a row has to meet just the rules that a line does.
       line = MentionJson.toBytes(layout.mention(row, file.getFileName() + ":" + number()));

@@ -18,7 +18,7 @@ class AuditTest {
   private static final String RIGHT =
       "{'epoch':7,'mention':{'id':'m','type':'person','name':'Ann Lee'},'entity':'e1'}";
 
-  private final Verdict verdict = new Verdict();
+  private final RunVerdict verdict = new RunVerdict();
   private final Audit audit = new Audit(verdict);
 
   @ParameterizedTest

@@ -3,7 +3,7 @@ package coref.cli.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.model.BadInputException;
@@ -34,7 +34,8 @@ class BenchTest {
             folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
       Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
 
-      Result first = run(service, new MainJob.Plan(RECIPE, Part.WHOLE, 200, 1, 50, 2, true, false));
+      Result first =
+          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 200, 1, 50, 2, true, false));
       assertThat(first.failures()).isEmpty();
       assertThat(first.passed())
           .anyMatch(finding -> finding.contains("each of 3,360 mentions once"));
@@ -45,16 +46,18 @@ class BenchTest {
       assertThat(first.paced().freshness().count()).isEqualTo(20);
       assertThat(first.paced().queries()).containsKeys("search", "hottest_name", "largest_entity");
 
-      Result second = run(service, new MainJob.Plan(RECIPE, Part.WHOLE, 0, 0, 0, 1, true, true));
+      Result second =
+          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 0, 0, 0, 1, true, true));
       assertThat(second.base()).isNull();
       assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
       StringWriter text = new StringWriter();
-      new Summary(new PrintWriter(text)).print(second);
+      new ResultText(new PrintWriter(text)).print(second);
       assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");
 
       Recipe other = Recipe.of(Profile.SKEWED, 2, 3000);
       assertThatThrownBy(
-              () -> run(service, new MainJob.Plan(other, Part.WHOLE, 0, 0, 0, 1, true, false)))
+              () ->
+                  run(service, new MainJob.Plan(other, CorpusPart.WHOLE, 0, 0, 0, 1, true, false)))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("another corpus");
     }
@@ -73,7 +76,9 @@ class BenchTest {
       List<MainJob> jobs = new ArrayList<>();
       for (int part = 0; part < 2; part++) {
         jobs.add(
-            job(service, new MainJob.Plan(oneDay, new Part(part, 2), 0, 0, 0, 1, false, false)));
+            job(
+                service,
+                new MainJob.Plan(oneDay, new CorpusPart(part, 2), 0, 0, 0, 1, false, false)));
       }
       for (MainJob job : jobs) {
         clients.start(() -> assertThat(job.run().failures()).isEmpty());

@@ -66,9 +66,9 @@ public final class DayEvaluation {
   private int slices(Truth truth) {
     boolean fresh = truth.day() >= Math.max(1, firstDay);
     boolean named = touched.contains(truth.entity());
-    return Slice.bitsOf(truth, fresh)
-        | (named && !fresh ? Slice.TOUCHED.bit() : 0)
-        | (named && Corpus.isRevised(truth.entity()) ? Slice.REVISED.bit() : 0);
+    return CorpusSlice.bitsOf(truth, fresh)
+        | (named && !fresh ? CorpusSlice.TOUCHED.bit() : 0)
+        | (named && Corpus.isRevised(truth.entity()) ? CorpusSlice.REVISED.bit() : 0);
   }
 
   /**
@@ -76,7 +76,7 @@ public final class DayEvaluation {
    *
    * @throws BadInputException if a mention is missing
    */
-  public synchronized Map<Slice, Scores> scores() {
+  public synchronized Map<CorpusSlice, Scores> scores() {
     long missing = expected - seen.cardinality();
     if (missing > 0) {
       throw new BadInputException(

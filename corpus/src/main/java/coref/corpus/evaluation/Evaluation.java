@@ -11,7 +11,7 @@ import java.util.Map;
  * entity.
  */
 public final class Evaluation {
-  private static final Slice[] SLICES = Slice.values();
+  private static final CorpusSlice[] SLICES = CorpusSlice.values();
 
   private long[] truth;
   private long[] predicted;
@@ -26,12 +26,12 @@ public final class Evaluation {
     this.truth = truth;
     this.predicted = predicted;
     size = truth.length;
-    Arrays.setAll(predicted, i -> predicted[i] << SLICES.length | Slice.OVERALL.bit());
+    Arrays.setAll(predicted, i -> predicted[i] << SLICES.length | CorpusSlice.OVERALL.bit());
   }
 
   /** Adds one mention. Entities are numbers or hashes; only 58 bits of a predicted one count. */
   public void add(long trueEntity, long predictedEntity) {
-    add(trueEntity, predictedEntity, Slice.OVERALL.bit());
+    add(trueEntity, predictedEntity, CorpusSlice.OVERALL.bit());
   }
 
   void add(long trueEntity, long predictedEntity, int sliceBits) {
@@ -42,21 +42,21 @@ public final class Evaluation {
   }
 
   public Scores scores() {
-    return bySlice().get(Slice.OVERALL);
+    return bySlice().get(CorpusSlice.OVERALL);
   }
 
   /** The overall scores, and those of each other slice that has mentions. */
-  Map<Slice, Scores> bySlice() {
-    return new Sums.Both(precision(), recall()).scores();
+  Map<CorpusSlice, Scores> bySlice() {
+    return new SliceSums.Both(precision(), recall()).scores();
   }
 
   /** Right if every predicted entity that has a mention here has all of them here. */
-  List<Sums> precision() {
+  List<SliceSums> precision() {
     return sums(predicted, SLICES.length, truth, 0);
   }
 
   /** Right if every true entity that has a mention here has all of them here. */
-  List<Sums> recall() {
+  List<SliceSums> recall() {
     return sums(truth, 0, predicted, SLICES.length);
   }
 
@@ -64,7 +64,7 @@ public final class Evaluation {
    * How well {@code other} keeps each entity of {@code own} together, for each slice. An overlap is
    * the mentions that an entity of the one and an entity of the other have in common.
    */
-  private List<Sums> sums(long[] own, int ownShift, long[] other, int otherShift) {
+  private List<SliceSums> sums(long[] own, int ownShift, long[] other, int otherShift) {
     LongArrays.radixSort(own, other, 0, size);
     Counter[] counters = new Counter[SLICES.length];
     Arrays.setAll(counters, slice -> new Counter());
@@ -76,7 +76,7 @@ public final class Evaluation {
       for (int overlap = from, end; overlap < to; overlap = end) {
         end = endOfRun(other, otherShift, overlap, to);
         for (int i = overlap; i < end; i++) {
-          for (Slice slice : SLICES) {
+          for (CorpusSlice slice : SLICES) {
             if ((predicted[i] & slice.bit()) != 0) {
               counters[slice.ordinal()].add(end - overlap, from, to);
             }
@@ -113,8 +113,8 @@ public final class Evaluation {
       rightShares += (double) overlap / (to - from);
     }
 
-    Sums sums() {
-      return new Sums(mentions, entities, pairs, rightPairs, rightShares);
+    SliceSums sums() {
+      return new SliceSums(mentions, entities, pairs, rightPairs, rightShares);
     }
   }
 }

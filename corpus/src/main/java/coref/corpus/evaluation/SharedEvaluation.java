@@ -1,7 +1,7 @@
 package coref.corpus.evaluation;
 
 import coref.corpus.Corpus;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Truth;
 import coref.model.BadInputException;
 import coref.model.Hashes;
@@ -35,10 +35,10 @@ public record SharedEvaluation(Corpus corpus) {
   private static final int LINE_BYTES = 3 * Long.BYTES + 1;
 
   /** What one share adds to the scores. */
-  public record Share(Part share, Sums.Both sums) {}
+  public record Share(CorpusPart share, SliceSums.Both sums) {}
 
   /** Deals the lines of one machine's files into the folders out/share-N. */
-  public void split(List<Path> assignments, Part slice, Path out) throws IOException {
+  public void split(List<Path> assignments, CorpusPart slice, Path out) throws IOException {
     try (Dealer byTruth = new Dealer(out, slice, BY_TRUTH);
         Dealer byPrediction = new Dealer(out, slice, BY_PREDICTION)) {
       for (Path file : assignments) {
@@ -58,7 +58,7 @@ public record SharedEvaluation(Corpus corpus) {
   private static final class Dealer implements AutoCloseable {
     private final List<DataOutputStream> shares = new ArrayList<>();
 
-    Dealer(Path out, Part slice, String kind) throws IOException {
+    Dealer(Path out, CorpusPart slice, String kind) throws IOException {
       for (int share = 0; share < slice.count(); share++) {
         Path folder = Files.createDirectories(out.resolve("share-" + share));
         Path file = file(folder, slice.index(), kind);
@@ -72,7 +72,7 @@ public record SharedEvaluation(Corpus corpus) {
         share.writeLong(truth.number());
         share.writeLong(truth.entity());
         share.writeLong(predicted);
-        share.writeByte(Slice.bitsOf(truth, truth.day() > 0));
+        share.writeByte(CorpusSlice.bitsOf(truth, truth.day() > 0));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -87,7 +87,7 @@ public record SharedEvaluation(Corpus corpus) {
   }
 
   /** Scores a share's folder, once it holds the files from every machine. */
-  public static Share score(Path folder, Part share) throws IOException {
+  public static Share score(Path folder, CorpusPart share) throws IOException {
     LongSet seen = new LongOpenHashSet();
     LongConsumer onlyOnce =
         number -> {
@@ -95,9 +95,10 @@ public record SharedEvaluation(Corpus corpus) {
             throw new BadInputException("mention number " + number + " " + FileEvaluation.REPEATED);
           }
         };
-    List<Sums> recall = read(folder, share.count(), BY_TRUTH, onlyOnce).recall();
-    List<Sums> precision = read(folder, share.count(), BY_PREDICTION, number -> {}).precision();
-    return new Share(share, new Sums.Both(precision, recall));
+    List<SliceSums> recall = read(folder, share.count(), BY_TRUTH, onlyOnce).recall();
+    List<SliceSums> precision =
+        read(folder, share.count(), BY_PREDICTION, number -> {}).precision();
+    return new Share(share, new SliceSums.Both(precision, recall));
   }
 
   private static Evaluation read(Path folder, int slices, String kind, LongConsumer numbers)
@@ -123,17 +124,18 @@ public record SharedEvaluation(Corpus corpus) {
   }
 
   /** The scores of each slice that has mentions, from all the shares. */
-  public Map<Slice, Scores> add(List<Share> shares) {
+  public Map<CorpusSlice, Scores> add(List<Share> shares) {
     int count = shares.get(0).share.count();
     List<Integer> found = shares.stream().map(one -> one.share.index()).sorted().toList();
     if (!found.equals(IntStream.range(0, count).boxed().toList())) {
       throw new BadInputException(
           "expected each of %d shares once, but found %s".formatted(count, found));
     }
-    Sums.Both sums = shares.stream().map(Share::sums).reduce(Sums.Both::plus).orElseThrow();
+    SliceSums.Both sums =
+        shares.stream().map(Share::sums).reduce(SliceSums.Both::plus).orElseThrow();
     long expected = corpus.size(0) + corpus.recipe().days() * corpus.recipe().dayMentions();
-    for (List<Sums> side : List.of(sums.recall(), sums.precision())) {
-      long assigned = side.get(Slice.OVERALL.ordinal()).mentions();
+    for (List<SliceSums> side : List.of(sums.recall(), sums.precision())) {
+      long assigned = side.get(CorpusSlice.OVERALL.ordinal()).mentions();
       if (assigned != expected) {
         throw new BadInputException(
             "%d mentions have an entity; the corpus has %d".formatted(assigned, expected));

@@ -5,8 +5,8 @@ import coref.corpus.world.Circle;
 import coref.corpus.world.Circle.Kind;
 import coref.corpus.world.Company;
 import coref.corpus.world.Dice;
-import coref.corpus.world.Entity;
 import coref.corpus.world.Person.Role;
+import coref.corpus.world.TrueEntity;
 import coref.corpus.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,7 +52,7 @@ final class Casting {
 
   Filing filing(long first) {
     Dice choice = dice.about(first);
-    Source source = Source.draw(choice);
+    FilingSource source = FilingSource.draw(choice);
     int date = calendar.dateOf(first);
     double kind = choice.unit();
     if (kind < giantFilings) {
@@ -63,7 +63,7 @@ final class Casting {
       double people = hotNameShare / MENTIONS_A_HOT_PERSON;
       long inBase = 1 + (long) (people * (double) calendar.baseMentions());
       Circle circle = world.circle(Kind.HOT_NAME, circleNumber(choice, first, inBase));
-      List<Entity> parties = List.of(circle.person(Role.HEAD));
+      List<TrueEntity> parties = List.of(circle.person(Role.HEAD));
       return new Filing(first, date, source, circle.company(0), parties, Clue.NONE);
     }
     Circle circle = world.circle(Kind.ORDINARY, circleNumber(choice, first, world.circles()));
@@ -89,9 +89,9 @@ final class Casting {
     return inBase + (founded - 1) * inDay + choice.popular(inDay);
   }
 
-  private List<Entity> parties(Dice choice, Source source, Company subject, long first) {
+  private List<TrueEntity> parties(Dice choice, FilingSource source, Company subject, long first) {
     Circle circle = subject.circle();
-    List<Entity> parties = new ArrayList<>();
+    List<TrueEntity> parties = new ArrayList<>();
     for (Role role : ROLES) {
       if (choice.chance(NAMED[role.ordinal()]) && circle.involves(role)) {
         parties.add(circle.person(role));

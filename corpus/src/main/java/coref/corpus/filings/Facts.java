@@ -1,13 +1,13 @@
 package coref.corpus.filings;
 
 import coref.corpus.filings.Filing.Clue;
-import coref.corpus.world.Address;
 import coref.corpus.world.Circle.Kind;
 import coref.corpus.world.Company;
 import coref.corpus.world.Dice;
-import coref.corpus.world.Entity;
 import coref.corpus.world.Letters;
 import coref.corpus.world.Person;
+import coref.corpus.world.StreetAddress;
+import coref.corpus.world.TrueEntity;
 import coref.corpus.world.Years;
 import java.time.LocalDate;
 import java.util.EnumMap;
@@ -23,7 +23,7 @@ final class Facts {
 
   private final Map<Fact, String> facts = new EnumMap<>(Fact.class);
   private final Filing filing;
-  private final Source source;
+  private final FilingSource source;
   private final Dice dice;
 
   private Facts(Filing filing, Dice dice) {
@@ -33,7 +33,7 @@ final class Facts {
   }
 
   /** {@code org} is the filing's subject, as it is written there. */
-  static Map<Fact, String> of(Entity entity, Filing filing, String org, Dice dice) {
+  static Map<Fact, String> of(TrueEntity entity, Filing filing, String org, Dice dice) {
     Facts facts = new Facts(filing, dice);
     if (filing.clue() != Clue.NONE) {
       facts.clue(entity);
@@ -45,7 +45,7 @@ final class Facts {
     return facts.facts;
   }
 
-  private void clue(Entity entity) {
+  private void clue(TrueEntity entity) {
     address(entity.address(filing.date()), true);
     if (filing.clue() != Clue.EMAIL) {
       facts.put(Fact.PHONE, entity.phone().written(dice));
@@ -68,7 +68,8 @@ final class Facts {
     if (dice.chance(source.birthDate)) {
       facts.put(Fact.BIRTH_DATE, birthDate(Slips.date(person.birthDate(), dice)));
     }
-    boolean atWork = source == Source.TENDER || (source == Source.REGISTER && dice.chance(0.3));
+    boolean atWork =
+        source == FilingSource.TENDER || (source == FilingSource.REGISTER && dice.chance(0.3));
     int date = filing.date();
     address(
         atWork ? filing.subject().address(date) : person.address(date),
@@ -85,10 +86,10 @@ final class Facts {
     if (dice.chance(source.occupation)) {
       facts.put(Fact.OCCUPATION, person.occupation(dice).spell(dice, 0.3));
     }
-    if (source == Source.REGISTER && dice.chance(0.4)) {
+    if (source == FilingSource.REGISTER && dice.chance(0.4)) {
       facts.put(Fact.NATIONALITY, person.origin().nationality().spell(dice, 0.1));
     }
-    if (source == Source.LICENCE || source == Source.COURT) {
+    if (source == FilingSource.LICENCE || source == FilingSource.COURT) {
       if (dice.chance(0.7)) {
         facts.put(Fact.GENDER, person.isWoman() != dice.chance(0.005) ? "female" : "male");
       }
@@ -96,7 +97,7 @@ final class Facts {
         facts.put(Fact.BIRTH_PLACE, person.birthPlace().name().spell(dice, 0.2));
       }
     }
-    if (source == Source.REGISTER && dice.chance(0.25)) {
+    if (source == FilingSource.REGISTER && dice.chance(0.25)) {
       formerName(person);
     }
   }
@@ -104,9 +105,9 @@ final class Facts {
   private String birthDate(LocalDate date) {
     String iso = date.toString();
     if (!dice.chance(source.wholeBirthDate)) {
-      return iso.substring(0, source == Source.REGISTER ? 7 : 4);
+      return iso.substring(0, source == FilingSource.REGISTER ? 7 : 4);
     }
-    return source == Source.COURT && dice.chance(0.4)
+    return source == FilingSource.COURT && dice.chance(0.4)
         ? iso.substring(8) + "/" + iso.substring(5, 7) + "/" + iso.substring(0, 4)
         : iso;
   }
@@ -132,15 +133,15 @@ final class Facts {
 
   private void company(Company company) {
     int date = filing.date();
-    boolean official = source == Source.REGISTER || source == Source.COURT;
-    Address address;
+    boolean official = source == FilingSource.REGISTER || source == FilingSource.COURT;
+    StreetAddress address;
     if (company.circle().kind() == Kind.GIANT && !official) {
       address = company.branch(dice);
     } else {
       address = official ? company.address(date) : company.tradingAddress(date);
     }
     address(address, dice.chance(source.address));
-    if (dice.chance(source == Source.PRESS ? 0.02 : official ? 0.7 : 0.4)) {
+    if (dice.chance(source == FilingSource.PRESS ? 0.02 : official ? 0.7 : 0.4)) {
       identifier(company);
     }
     if (dice.chance(source.contact)) {
@@ -153,7 +154,7 @@ final class Facts {
         facts.put(Fact.EMAIL, answering.email());
       }
     }
-    if (source == Source.REGISTER && dice.chance(0.3)) {
+    if (source == FilingSource.REGISTER && dice.chance(0.3)) {
       facts.put(Fact.INCORPORATED, company.incorporated().toString());
     }
     if (official && dice.chance(0.25)) {
@@ -161,7 +162,7 @@ final class Facts {
     }
   }
 
-  private void address(Address address, boolean inFull) {
+  private void address(StreetAddress address, boolean inFull) {
     if (!inFull) {
       if (dice.chance(0.55)) {
         facts.put(Fact.CITY, address.town().name().spell(dice, 0.2));
@@ -188,7 +189,7 @@ final class Facts {
     }
   }
 
-  private void identifier(Entity entity) {
+  private void identifier(TrueEntity entity) {
     String number = Slips.typo(entity.identifier(), dice, 0.015);
     if (dice.chance(0.1)) {
       number = number.substring(0, 4) + (dice.chance(0.5) ? " " : "-") + number.substring(4);
@@ -196,14 +197,14 @@ final class Facts {
     facts.put(Fact.IDENTIFIER, dice.chance(0.01) ? dice.any(PLACEHOLDERS) : number);
   }
 
-  private void formerName(Entity entity) {
+  private void formerName(TrueEntity entity) {
     int before = Years.FIRST_DAY - 1;
     boolean changed =
         entity instanceof Person person
             ? !person.name(before).equals(person.name(filing.date()))
             : !((Company) entity).name(before).equals(((Company) entity).name(filing.date()));
     if (changed) {
-      facts.put(Fact.FORMER_NAME, Names.write(entity, before, Source.REGISTER, dice));
+      facts.put(Fact.FORMER_NAME, Names.write(entity, before, FilingSource.REGISTER, dice));
     }
   }
 }

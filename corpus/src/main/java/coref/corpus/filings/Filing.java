@@ -1,7 +1,7 @@
 package coref.corpus.filings;
 
 import coref.corpus.world.Company;
-import coref.corpus.world.Entity;
+import coref.corpus.world.TrueEntity;
 import java.util.List;
 
 /**
@@ -12,7 +12,12 @@ import java.util.List;
  * @param parties one for each mention, all different
  */
 public record Filing(
-    long first, int date, Source source, Company subject, List<Entity> parties, Clue clue) {
+    long first,
+    int date,
+    FilingSource source,
+    Company subject,
+    List<TrueEntity> parties,
+    Clue clue) {
 
   /** What a filing of a planted join or split gives away. See {@link Revisions}. */
   enum Clue {

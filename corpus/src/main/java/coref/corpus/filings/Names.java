@@ -4,10 +4,10 @@ import coref.corpus.world.Circle.Kind;
 import coref.corpus.world.Company;
 import coref.corpus.world.CompanyName;
 import coref.corpus.world.Dice;
-import coref.corpus.world.Entity;
 import coref.corpus.world.Letters;
 import coref.corpus.world.Person;
 import coref.corpus.world.PersonName;
+import coref.corpus.world.TrueEntity;
 import coref.corpus.world.Word;
 import java.util.Locale;
 
@@ -17,7 +17,7 @@ final class Names {
 
   private Names() {}
 
-  static String write(Entity entity, int date, Source source, Dice dice) {
+  static String write(TrueEntity entity, int date, FilingSource source, Dice dice) {
     if (entity instanceof Person person && person.circle().kind() == Kind.HOT_NAME) {
       return ordered(person.name(date).given().usual(), person.name(date).family().usual(), dice);
     }
@@ -26,15 +26,17 @@ final class Names {
             ? person(person, person.name(date), source, dice)
             : company(((Company) entity).name(date), source, dice);
     name = Slips.typo(dice.chance(0.3) ? Letters.withoutAccents(name) : name, dice, TYPOS);
-    return dice.chance(source == Source.PRESS ? 0 : 0.15) ? name.toUpperCase(Locale.ROOT) : name;
+    return dice.chance(source == FilingSource.PRESS ? 0 : 0.15)
+        ? name.toUpperCase(Locale.ROOT)
+        : name;
   }
 
-  private static String person(Person person, PersonName name, Source source, Dice dice) {
+  private static String person(Person person, PersonName name, FilingSource source, Dice dice) {
     if (!name.family().script().isEmpty() && dice.chance(0.22)) {
       return inOwnScript(name, dice);
     }
     double informality = name.given().script().isEmpty() ? person.informality() : 0.3;
-    String given = name.given().spell(dice, source == Source.PRESS ? 0.5 : informality);
+    String given = name.given().spell(dice, source == FilingSource.PRESS ? 0.5 : informality);
     String family = name.family().spell(dice, name.family().script().isEmpty() ? 0.08 : 0.2);
     if (name.familyFirst()) {
       return dice.chance(0.5) ? family + " " + given : ordered(given, family, dice);
@@ -55,8 +57,8 @@ final class Names {
     return ordered(forenames, family, dice);
   }
 
-  private static String forenames(String given, Word middle, Source source, Dice dice) {
-    boolean formal = source != Source.PRESS && source != Source.TENDER;
+  private static String forenames(String given, Word middle, FilingSource source, Dice dice) {
+    boolean formal = source != FilingSource.PRESS && source != FilingSource.TENDER;
     boolean withMiddle = !middle.isEmpty() && dice.chance(formal ? 0.65 : 0.2);
     if (dice.chance(formal ? 0.07 : 0.16)) {
       return given.charAt(0) + (withMiddle ? ". " + middle.usual().charAt(0) + "." : ".");
@@ -86,8 +88,8 @@ final class Names {
     return name.given().script() + middle + " " + name.family().script();
   }
 
-  private static String company(CompanyName name, Source source, Dice dice) {
-    boolean casual = source == Source.PRESS;
+  private static String company(CompanyName name, FilingSource source, Dice dice) {
+    boolean casual = source == FilingSource.PRESS;
     String brand = name.brand().usual();
     StringBuilder written = new StringBuilder(dice.chance(0.3) ? brand.replace("&", "and") : brand);
     if (!name.trade().isEmpty() && !dice.chance(casual ? 0.25 : 0.03)) {

@@ -21,38 +21,38 @@ final class Prose {
           "All enquiries should be sent to the registrar.",
           "Any objection must be lodged within 28 days.",
           "This entry replaces all earlier entries.");
-  private static final Map<Source, List<String>> PERSON_EVENTS =
+  private static final Map<FilingSource, List<String>> PERSON_EVENTS =
       Map.of(
-          Source.REGISTER,
+          FilingSource.REGISTER,
           List.of(
               "was appointed director",
               "resigned as director",
               "holds significant control",
               "is confirmed as an officer"),
-          Source.LICENCE,
+          FilingSource.LICENCE,
           List.of("applied for a licence", "renewed a permit", "is the responsible person"),
-          Source.LAND,
+          FilingSource.LAND,
           List.of("is the registered proprietor", "transferred the title", "granted a charge"),
-          Source.COURT,
+          FilingSource.COURT,
           List.of("appeared as defendant", "filed a claim", "gave evidence"),
-          Source.TENDER,
+          FilingSource.TENDER,
           List.of("signed the bid", "is the contact for the contract"),
-          Source.PRESS,
+          FilingSource.PRESS,
           List.of("declined to comment", "announced an expansion", "spoke at the opening"));
-  private static final Map<Source, List<String>> COMPANY_EVENTS =
+  private static final Map<FilingSource, List<String>> COMPANY_EVENTS =
       Map.of(
-          Source.REGISTER,
+          FilingSource.REGISTER,
           List.of(
               "filed its confirmation statement", "filed annual accounts", "changed its officers"),
-          Source.LICENCE,
+          FilingSource.LICENCE,
           List.of("was granted a licence", "renewed a permit"),
-          Source.LAND,
+          FilingSource.LAND,
           List.of("acquired the freehold", "holds a charge over the property"),
-          Source.COURT,
+          FilingSource.COURT,
           List.of("is the respondent", "presented a petition"),
-          Source.TENDER,
+          FilingSource.TENDER,
           List.of("was awarded the contract", "submitted a bid"),
-          Source.PRESS,
+          FilingSource.PRESS,
           List.of("reported higher sales", "is to cut jobs", "opened new premises"));
 
   private Prose() {}
@@ -61,7 +61,7 @@ final class Prose {
   static String remark(boolean person, Filing filing, Dice dice) {
     String event = dice.any((person ? PERSON_EVENTS : COMPANY_EVENTS).get(filing.source()));
     if (filing.clue() == Filing.Clue.NONE
-        && dice.chance(filing.source() == Source.PRESS ? 0.9 : 0.2)) {
+        && dice.chance(filing.source() == FilingSource.PRESS ? 0.9 : 0.2)) {
       return event + business(filing.subject(), dice);
     }
     return dice.chance(0.25) ? event + ". " + dice.favoured(BOILERPLATE) : event;

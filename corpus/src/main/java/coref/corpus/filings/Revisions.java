@@ -4,8 +4,8 @@ import coref.corpus.filings.Filing.Clue;
 import coref.corpus.world.Circle;
 import coref.corpus.world.Circle.Kind;
 import coref.corpus.world.Dice;
-import coref.corpus.world.Entity;
 import coref.corpus.world.Person.Role;
+import coref.corpus.world.TrueEntity;
 import coref.corpus.world.World;
 import java.util.List;
 import java.util.Optional;
@@ -62,11 +62,16 @@ final class Revisions {
   private Filing filing(long number, boolean secondSide, long first, Clue clue) {
     Circle circle = world.circle(number % 2 == 0 ? Kind.JOINED : Kind.SPLIT, number);
     boolean other = secondSide && circle.kind() == Kind.SPLIT;
-    Entity party =
+    TrueEntity party =
         new Dice(world.seed()).about("case").about(number).chance(0.3)
             ? circle.company(other ? 1 : 0)
             : circle.person(other ? Role.CHILD : Role.HEAD);
     return new Filing(
-        first, calendar.dateOf(first), Source.LICENCE, circle.company(0), List.of(party), clue);
+        first,
+        calendar.dateOf(first),
+        FilingSource.LICENCE,
+        circle.company(0),
+        List.of(party),
+        clue);
   }
 }

@@ -126,7 +126,7 @@ public final class Circle {
   }
 
   /** The address, on a date, of whoever these dice are about. Some move once, and a few twice. */
-  Address premises(Dice occupant, int date) {
+  StreetAddress premises(Dice occupant, int date) {
     int moves = Years.happened(occupant.about("move"), 0.35, date) ? 1 : 0;
     moves += Years.happened(occupant.about("second move"), 0.1, date) ? 1 : 0;
     if (kind == Kind.JOINED) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** One company of a circle's group. Sisters share a brand, an office and their directors. */
-public final class Company implements Entity {
+public final class Company implements TrueEntity {
   private static final int FIRST_MEMBER = 8;
 
   /** About as many companies as one registrar lets choose from the same plain names. */
@@ -16,8 +16,9 @@ public final class Company implements Entity {
   private static final int GIANT_BRANCHES = 400;
   private static final List<Word> SISTERS = Trade.BUSINESS.words("sisters");
   private static final List<Word> AGENTS = Trade.BUSINESS.words("agents");
-  private static final Lexicon BRANDS =
-      new Lexicon(Trade.BUSINESS.words("words"), 1, Lexicon.lists(Trade.BUSINESS.text("coined")));
+  private static final SkewedLexicon BRANDS =
+      new SkewedLexicon(
+          Trade.BUSINESS.words("words"), 1, SkewedLexicon.lists(Trade.BUSINESS.text("coined")));
 
   private final Circle circle;
   private final int index;
@@ -97,14 +98,14 @@ public final class Company implements Entity {
   }
 
   @Override
-  public Address address(int date) {
+  public StreetAddress address(int date) {
     return circle.kind() == Kind.JOINED
         ? tradingAddress(date)
         : circle.agent().map(agent -> agent.address(date)).orElseGet(() -> tradingAddress(date));
   }
 
   /** Where the work is done: for a small firm, often the founder's home. */
-  public Address tradingAddress(int date) {
+  public StreetAddress tradingAddress(int date) {
     Dice office = circle.dice.about("office");
     return office.chance(0.25)
         ? circle.person(Role.HEAD).address(date)
@@ -112,7 +113,7 @@ public final class Company implements Entity {
   }
 
   /** One of the giant's many offices. */
-  public Address branch(Dice clerk) {
+  public StreetAddress branch(Dice clerk) {
     Dice branch = circle.dice.about("branch").about(clerk.popular(GIANT_BRANCHES));
     return Town.draw(branch, circle.town().country()).address(branch);
   }

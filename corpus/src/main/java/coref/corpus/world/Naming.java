@@ -11,11 +11,11 @@ import java.util.List;
  * @param familyFirst whether the family name comes first, and is kept in marriage
  */
 record Naming(
-    Lexicon male,
-    Lexicon female,
-    Lexicon maleMiddle,
-    Lexicon femaleMiddle,
-    Lexicon family,
+    SkewedLexicon male,
+    SkewedLexicon female,
+    SkewedLexicon maleMiddle,
+    SkewedLexicon femaleMiddle,
+    SkewedLexicon family,
     double middleShare,
     List<Word> feminine,
     boolean twoFamilyNames,

@@ -5,7 +5,7 @@ import java.time.LocalDate;
 import java.util.List;
 
 /** One member of a circle. */
-public final class Person implements Entity {
+public final class Person implements TrueEntity {
   /** The first four are a family. A child may be a junior, and the second child a twin. */
   public enum Role {
     HEAD,
@@ -150,7 +150,7 @@ public final class Person implements Entity {
   }
 
   @Override
-  public Address address(int date) {
+  public StreetAddress address(int date) {
     return circle.premises(household(date), date);
   }
 

@@ -19,10 +19,10 @@ public record Town(Country country, int rank) {
     return country.regions().get(rank % country.regions().size());
   }
 
-  Address address(Dice dice) {
+  StreetAddress address(Dice dice) {
     int street = dice.below(20 + STREETS_IN_THE_LARGEST / (rank + 1));
     int house = 1 + (int) (dice.unit() * dice.unit() * 250);
-    return new Address(this, street, house, dice.chance(0.25) ? dice.between(1, 40) : 0);
+    return new StreetAddress(this, street, house, dice.chance(0.25) ? dice.between(1, 40) : 0);
   }
 
   /** The map is the same under every seed. */

@@ -8,7 +8,7 @@ record Trade(List<Word> names, List<Word> occupations, List<Word> jargon) {
 
   private static final List<Trade> ALL =
       BUSINESS.words("trades").stream()
-          .map(trade -> Lexicon.lists(BUSINESS.text(trade.usual())))
+          .map(trade -> SkewedLexicon.lists(BUSINESS.text(trade.usual())))
           .map(lists -> new Trade(lists.get(0), lists.get(1), lists.get(2)))
           .toList();
 

@@ -46,7 +46,8 @@ final class Vocabulary {
   /**
    * The words under {@code key}, and those coined by {@code kind.coined} and {@code kind.parts}.
    */
-  Lexicon lexicon(String key, String kind) {
-    return new Lexicon(words(key), share(kind + ".coined"), Lexicon.lists(text(kind + ".parts")));
+  SkewedLexicon lexicon(String key, String kind) {
+    return new SkewedLexicon(
+        words(key), share(kind + ".coined"), SkewedLexicon.lists(text(kind + ".parts")));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.corpus.Corpus;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import java.util.Map;
@@ -19,7 +19,7 @@ class DayEvaluationTest {
     for (int day = 0; day <= 1; day++) {
       corpus.forEach(
           day,
-          Part.WHOLE,
+          CorpusPart.WHOLE,
           planted -> {
             boolean apart =
                 Corpus.isRevised(planted.entity())
@@ -27,15 +27,15 @@ class DayEvaluationTest {
             evaluation.add(planted.mention().id(), planted.entity() + (apart ? "b" : "a"));
           });
     }
-    Map<Slice, Scores> scores = evaluation.scores();
-    assertThat(scores).containsOnlyKeys(Slice.values());
-    assertThat(scores.get(Slice.OVERALL).mentions()).isEqualTo(20_600);
-    assertThat(scores.get(Slice.OVERALL).bCubed().f1()).isGreaterThan(0.99);
-    assertThat(scores.get(Slice.DAY).mentions()).isEqualTo(600);
-    assertThat(scores.get(Slice.TOUCHED).mentions()).isBetween(2000L, 10_000L);
-    assertThat(scores.get(Slice.REVISED).mentions()).isEqualTo(7 * 6);
-    assertThat(scores.get(Slice.REVISED).bCubed().f1()).isLessThan(0.8);
-    assertThat(scores.get(Slice.GIANT).trueEntities()).isEqualTo(1);
+    Map<CorpusSlice, Scores> scores = evaluation.scores();
+    assertThat(scores).containsOnlyKeys(CorpusSlice.values());
+    assertThat(scores.get(CorpusSlice.OVERALL).mentions()).isEqualTo(20_600);
+    assertThat(scores.get(CorpusSlice.OVERALL).bCubed().f1()).isGreaterThan(0.99);
+    assertThat(scores.get(CorpusSlice.DAY).mentions()).isEqualTo(600);
+    assertThat(scores.get(CorpusSlice.TOUCHED).mentions()).isBetween(2000L, 10_000L);
+    assertThat(scores.get(CorpusSlice.REVISED).mentions()).isEqualTo(7 * 6);
+    assertThat(scores.get(CorpusSlice.REVISED).bCubed().f1()).isLessThan(0.8);
+    assertThat(scores.get(CorpusSlice.GIANT).trueEntities()).isEqualTo(1);
   }
 
   @Test

@@ -31,14 +31,14 @@ class EvaluationTest {
     int size = 2000;
     long[] truth = random.longs(size, -150, 150).toArray();
     long[] predicted = new long[size];
-    int[] slices = random.ints(size, 0, 1 << Slice.values().length).toArray();
+    int[] slices = random.ints(size, 0, 1 << CorpusSlice.values().length).toArray();
     Evaluation evaluation = new Evaluation();
     for (int i = 0; i < size; i++) {
       predicted[i] = random.nextInt(4) == 0 ? random.nextInt(400) - 200 : truth[i] / 2;
       evaluation.add(truth[i], predicted[i], slices[i]);
     }
-    Map<Slice, Scores> scores = evaluation.bySlice();
-    for (Slice slice : Slice.values()) {
+    Map<CorpusSlice, Scores> scores = evaluation.bySlice();
+    for (CorpusSlice slice : CorpusSlice.values()) {
       Scores actual = scores.get(slice);
       assertThat(new double[] {actual.pairwise().precision(), actual.bCubed().precision()})
           .containsExactly(byDefinition(predicted, truth, slices, slice), within(1e-9));
@@ -47,7 +47,7 @@ class EvaluationTest {
     }
   }
 
-  private static double[] byDefinition(long[] own, long[] other, int[] slices, Slice slice) {
+  private static double[] byDefinition(long[] own, long[] other, int[] slices, CorpusSlice slice) {
     double mentions = 0;
     double shares = 0;
     double pairs = 0;

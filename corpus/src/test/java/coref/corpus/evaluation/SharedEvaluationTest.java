@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.corpus.Corpus;
-import coref.corpus.Part;
+import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.corpus.evaluation.SharedEvaluation.Share;
@@ -33,7 +33,7 @@ class SharedEvaluationTest {
     for (int day = 0; day <= 2; day++) {
       corpus.forEach(
           day,
-          Part.WHOLE,
+          CorpusPart.WHOLE,
           planted -> {
             alone.add(planted.mention().id(), planted.mention().name());
             lines.add(planted.mention().id() + "\t" + planted.mention().name());
@@ -43,8 +43,8 @@ class SharedEvaluationTest {
 
   @Test
   void givesTheScoresOfOneMachine() throws IOException {
-    Map<Slice, Scores> expected = alone.scores();
-    expected.keySet().removeAll(List.of(Slice.TOUCHED, Slice.REVISED));
+    Map<CorpusSlice, Scores> expected = alone.scores();
+    expected.keySet().removeAll(List.of(CorpusSlice.TOUCHED, CorpusSlice.REVISED));
 
     assertThat(shared.add(shares()))
         .usingRecursiveComparison()
@@ -69,7 +69,7 @@ class SharedEvaluationTest {
 
   private List<Share> shares() throws IOException {
     for (int machine = 0; machine < MACHINES; machine++) {
-      Part slice = new Part(machine, MACHINES);
+      CorpusPart slice = new CorpusPart(machine, MACHINES);
       List<String> own =
           lines.subList((int) slice.from(lines.size()), (int) slice.to(lines.size()));
       shared.split(List.of(Files.write(folder.resolve("slice.tsv"), own)), slice, folder);
@@ -77,7 +77,8 @@ class SharedEvaluationTest {
     List<Share> shares = new ArrayList<>();
     for (int share = 0; share < MACHINES; share++) {
       shares.add(
-          SharedEvaluation.score(folder.resolve("share-" + share), new Part(share, MACHINES)));
+          SharedEvaluation.score(
+              folder.resolve("share-" + share), new CorpusPart(share, MACHINES)));
     }
     return shares;
   }

@@ -73,7 +73,7 @@ final class Bundles {
   }
 
   private long list(long entity, long[] handles) {
-    long page = Pages.write(handles, handles[0], context, shard);
+    long page = MemberPages.write(handles, handles[0], context, shard);
     for (long handle : handles) {
       shard.put(context.tables().assignments(), handle, new Assignment(entity, page).toRow());
     }

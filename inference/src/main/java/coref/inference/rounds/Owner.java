@@ -243,7 +243,7 @@ final class Owner {
   }
 
   private long writePage(SuperEntity group, long entity, long[] handles) {
-    long page = Pages.write(handles, group.host, context, shard);
+    long page = MemberPages.write(handles, group.host, context, shard);
     for (long handle : handles) {
       Outcomes.assign(handle, new Assignment(entity, page), mail);
     }

@@ -237,7 +237,7 @@ final class Refitting {
         new Context(
             epoch, 0, settings, models, refit.model().address(), other, Context.Mode.RESCORING);
     workers.run(new Mirror(context, refit.slice(), dispatched, advancing));
-    long score = refit.score() + workers.run(new Rebuild(context)).get(Counts.GAIN);
+    long score = refit.score() + workers.run(new Rescore(context)).get(Counts.GAIN);
     workers.run(new Probe(context, false));
     Slice next = advancing ? refit.slice().next() : refit.slice();
     if (next != null) {

@@ -35,7 +35,7 @@ final class Pairing {
    *
    * @return whether the lines have the digest that the exporter recorded
    */
-  boolean run(Consumer<Member> consumer) throws IOException {
+  boolean run(Consumer<ExportedMember> consumer) throws IOException {
     List<Path> mentionFiles = export.mentionFiles();
     List<Path> assignmentFiles = export.assignmentFiles();
     int buckets = workspace.buckets(assignmentFiles);
@@ -94,7 +94,7 @@ final class Pairing {
     return ties;
   }
 
-  private void pair(int bucket, Consumer<Member> consumer) throws IOException {
+  private void pair(int bucket, Consumer<ExportedMember> consumer) throws IOException {
     Map<String, String> entities = new HashMap<>();
     Spill.read(
         workspace.file("assignments", bucket),
@@ -121,7 +121,7 @@ final class Pairing {
           }
           LongArrayList ends = ties.remove(mention.id());
           consumer.accept(
-              new Member(entity, mention, ends == null ? new long[0] : ends.toLongArray()));
+              new ExportedMember(entity, mention, ends == null ? new long[0] : ends.toLongArray()));
         });
     if (!ties.isEmpty()) {
       throw invalid(

@@ -30,7 +30,7 @@ final class Scoring {
   }
 
   /** Thread-safe. */
-  void add(Member member) {
+  void add(ExportedMember member) {
     if (model == null) {
       throw new InvalidExportException(
           "the snapshot is said to be empty, but has the mention \""
@@ -54,7 +54,7 @@ final class Scoring {
     Spill.read(
         workspace.file("members", bucket),
         in -> {
-          Member member = Member.readFrom(in);
+          ExportedMember member = ExportedMember.readFrom(in);
           String id = member.entity();
           Mention mention = member.mention();
           Entity entity =

@@ -114,7 +114,7 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
               Spill.read(
                   files.get(i),
                   in -> {
-                    Member member = Member.readFrom(in);
+                    ExportedMember member = ExportedMember.readFrom(in);
                     if (Math.floorMod(Hashes.of(member.entity()), first.parts) != first.share) {
                       throw new InvalidExportException(
                           files.get(i) + " belongs to another share than " + first.share);

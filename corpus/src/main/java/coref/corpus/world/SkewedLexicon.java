@@ -7,7 +7,7 @@ import java.util.List;
  * Words with a heavy tail: a short list of real, common ones, and tens of thousands of rare ones
  * that are coined from parts.
  */
-record Lexicon(List<Word> common, double coinedShare, List<List<Word>> parts) {
+record SkewedLexicon(List<Word> common, double coinedShare, List<List<Word>> parts) {
 
   /** Reads lists that are separated by semicolons. */
   static List<List<Word>> lists(String text) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Rows of text under named columns, read once. What is malformed throws a BadInputException. */
-interface Table extends Closeable {
+interface InputTable extends Closeable {
   /**
    * One row.
    *

@@ -1,14 +1,14 @@
 package coref.corpus.world;
 
 /** Someone whom filings can name. */
-public sealed interface Entity permits Person, Company {
+public sealed interface TrueEntity permits Person, Company {
   /** The planted truth: no two entities of a world have the same. */
   long id();
 
   Circle circle();
 
   /** Where the person lives, or the company is registered. */
-  Address address(int date);
+  StreetAddress address(int date);
 
   /** The number that the state knows it by. It never changes. */
   String identifier();

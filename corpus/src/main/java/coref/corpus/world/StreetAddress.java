@@ -1,7 +1,7 @@
 package coref.corpus.world;
 
 /** A home or an office. {@code flat} is 0 if it is the whole house. */
-public record Address(Town town, int street, int house, int flat) {
+public record StreetAddress(Town town, int street, int house, int flat) {
 
   /** The house and the street, abbreviated or not. */
   public String line(Dice clerk) {

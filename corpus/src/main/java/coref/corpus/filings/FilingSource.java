@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** A kind of record, with how often it gives each fact. What one asks for, another leaves out. */
-enum Source {
+enum FilingSource {
   // company named, birth date, ... of which in full, address, identifier, contact, occupation
   REGISTER(0.9, 0.88, 0.25, 0.9, 0.3, 0.05, 0.6, "AP0"),
   LICENCE(0.4, 0.85, 0.95, 0.85, 0.55, 0.55, 0.4, "L"),
@@ -14,7 +14,7 @@ enum Source {
   TENDER(0.95, 0.03, 0.9, 0.55, 0.1, 0.85, 0.3, "F2"),
   PRESS(0.7, 0.1, 0, 0.08, 0, 0.02, 0.5, "N");
 
-  private static final List<Source> BY_SHARE =
+  private static final List<FilingSource> BY_SHARE =
       List.of(
           REGISTER, REGISTER, REGISTER, REGISTER, REGISTER, REGISTER, REGISTER, LICENCE, LICENCE,
           LICENCE, LAND, LAND, COURT, TENDER, TENDER, PRESS, PRESS);
@@ -29,7 +29,7 @@ enum Source {
   final double occupation;
   private final String formPrefix;
 
-  Source(
+  FilingSource(
       double namesCompany,
       double birthDate,
       double wholeBirthDate,
@@ -48,7 +48,7 @@ enum Source {
     this.formPrefix = formPrefix;
   }
 
-  static Source draw(Dice dice) {
+  static FilingSource draw(Dice dice) {
     return dice.any(BY_SHARE);
   }
 

@@ -5,13 +5,13 @@ import coref.model.ByteWriter;
 import coref.model.Mention;
 
 /** A mention of an export, with its entity's id and the ties of the decisions that stand on it. */
-record Member(String entity, Mention mention, long[] ties) {
+record ExportedMember(String entity, Mention mention, long[] ties) {
   void writeTo(ByteWriter out) {
     mention.writeTo(out.string(entity));
     out.longs(ties);
   }
 
-  static Member readFrom(ByteReader in) {
-    return new Member(in.string(), Mention.readFrom(in), in.longs());
+  static ExportedMember readFrom(ByteReader in) {
+    return new ExportedMember(in.string(), Mention.readFrom(in), in.longs());
   }
 }

@@ -7,4 +7,4 @@ import coref.model.Mention;
  *
  * @param byName whether it is a search for the mention's name and type, or a look-up of its id
  */
-public record Query(Mention mention, boolean byName) {}
+public record PlantedQuery(Mention mention, boolean byName) {}

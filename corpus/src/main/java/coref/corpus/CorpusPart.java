@@ -3,10 +3,10 @@ package coref.corpus;
 import coref.model.BadInputException;
 
 /** One of {@code count} nearly equal runs of a list, counted from 0. */
-public record Part(int index, int count) {
-  public static final Part WHOLE = new Part(0, 1);
+public record CorpusPart(int index, int count) {
+  public static final CorpusPart WHOLE = new CorpusPart(0, 1);
 
-  public Part {
+  public CorpusPart {
     if (index < 0 || index >= count) {
       throw new BadInputException(
           "--part is " + index + " of " + count + " parts; expected 0 up to one less than --parts");

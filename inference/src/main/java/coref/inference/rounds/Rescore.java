@@ -11,7 +11,7 @@ import coref.inference.stage.Tally;
 import java.util.List;
 
 /** Builds the entities that {@link Mirror} describes, and tallies their score. Nothing is moved. */
-record Rebuild(Context context) implements Stage {
+record Rescore(Context context) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);

@@ -1,8 +1,8 @@
 package coref.corpus.filings;
 
 import coref.corpus.world.Dice;
-import coref.corpus.world.Entity;
 import coref.corpus.world.Person;
+import coref.corpus.world.TrueEntity;
 import coref.model.Mention;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -12,12 +12,12 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /** Writes a filing's mentions. */
-public final class Clerk {
+public final class FilingClerk {
   private final Dice dice;
   private final boolean textOnly;
 
   /** With {@code textOnly}, mentions have no attributes, and their facts are in the context. */
-  public Clerk(long seed, boolean textOnly) {
+  public FilingClerk(long seed, boolean textOnly) {
     dice = new Dice(seed).about("clerk");
     this.textOnly = textOnly;
   }
@@ -27,7 +27,7 @@ public final class Clerk {
     Dice pen = dice.about(filing.first());
     List<String> names = new ArrayList<>();
     String org = null;
-    for (Entity party : filing.parties()) {
+    for (TrueEntity party : filing.parties()) {
       String name = Names.write(party, filing.date(), filing.source(), pen);
       names.add(name);
       org = party.id() == filing.subject().id() ? name : org;
@@ -51,7 +51,7 @@ public final class Clerk {
   /** Attributes of the filing. They look like evidence, and say nothing of who is named. */
   private static Map<String, String> stamp(Filing filing, Dice pen) {
     String filed = LocalDate.ofEpochDay(filing.date()).toString();
-    return filing.source() == Source.PRESS
+    return filing.source() == FilingSource.PRESS
         ? Map.of("source", filing.source().label)
         : Map.of("form", filing.source().form(pen), "filed", filed);
   }

@@ -7,10 +7,10 @@ import java.util.Locale;
 import java.util.Map;
 
 /** A result as text for people. */
-public final class Summary {
+public final class ResultText {
   private final PrintWriter out;
 
-  public Summary(PrintWriter out) {
+  public ResultText(PrintWriter out) {
     this.out = out;
   }
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The checks that held and those that failed, in words. Thread-safe. */
-final class Verdict {
+final class RunVerdict {
   private static final int MOST_FAILURES = 20;
 
   private final List<String> passed = new ArrayList<>();

@@ -5,7 +5,7 @@ import coref.corpus.Truth;
 import java.util.Locale;
 
 /** Some of a generated corpus's mentions. An average over all of them hides what a day does. */
-public enum Slice {
+public enum CorpusSlice {
   OVERALL,
   /** The mentions that the day brought. */
   DAY,

@@ -7,8 +7,8 @@ import coref.model.ByteWriter;
 import coref.model.Hashes;
 
 /** Writes the pages that list a sealed sub-entity's mentions. */
-final class Pages {
-  private Pages() {}
+final class MemberPages {
+  private MemberPages() {}
 
   /** Stores the handles under a free id beside a key of this shard, and returns the id. */
   static long write(long[] handles, long beside, Context context, Shard shard) {

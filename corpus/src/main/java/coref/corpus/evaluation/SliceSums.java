@@ -10,27 +10,28 @@ import java.util.stream.IntStream;
  * What the precision of one slice is computed from, or its recall: the two mirror each other. The
  * sums of different entities add up.
  */
-public record Sums(long mentions, long entities, long pairs, long rightPairs, double rightShares) {
+public record SliceSums(
+    long mentions, long entities, long pairs, long rightPairs, double rightShares) {
 
-  /** The sums of each {@link Slice}, in their order. */
-  public record Both(List<Sums> precision, List<Sums> recall) {
+  /** The sums of each {@link CorpusSlice}, in their order. */
+  public record Both(List<SliceSums> precision, List<SliceSums> recall) {
     Both plus(Both other) {
       return new Both(plus(precision, other.precision), plus(recall, other.recall));
     }
 
-    private static List<Sums> plus(List<Sums> some, List<Sums> others) {
+    private static List<SliceSums> plus(List<SliceSums> some, List<SliceSums> others) {
       return IntStream.range(0, some.size())
           .mapToObj(i -> some.get(i).plus(others.get(i)))
           .toList();
     }
 
     /** The overall scores, and those of each other slice that has mentions. */
-    Map<Slice, Scores> scores() {
-      Map<Slice, Scores> scores = new EnumMap<>(Slice.class);
-      for (Slice slice : Slice.values()) {
-        Sums p = precision.get(slice.ordinal());
-        Sums r = recall.get(slice.ordinal());
-        if (r.mentions > 0 || slice == Slice.OVERALL) {
+    Map<CorpusSlice, Scores> scores() {
+      Map<CorpusSlice, Scores> scores = new EnumMap<>(CorpusSlice.class);
+      for (CorpusSlice slice : CorpusSlice.values()) {
+        SliceSums p = precision.get(slice.ordinal());
+        SliceSums r = recall.get(slice.ordinal());
+        if (r.mentions > 0 || slice == CorpusSlice.OVERALL) {
           Measure pairwise = new Measure(p.pairwise(), r.pairwise());
           Measure bCubed = new Measure(p.bCubed(), r.bCubed());
           scores.put(slice, new Scores(r.mentions, r.entities, p.entities, pairwise, bCubed));
@@ -40,8 +41,8 @@ public record Sums(long mentions, long entities, long pairs, long rightPairs, do
     }
   }
 
-  private Sums plus(Sums other) {
-    return new Sums(
+  private SliceSums plus(SliceSums other) {
+    return new SliceSums(
         mentions + other.mentions,
         entities + other.entities,
         pairs + other.pairs,
