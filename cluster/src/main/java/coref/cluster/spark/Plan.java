@@ -4,46 +4,37 @@ import com.google.common.collect.Lists;
 import coref.cluster.spark.Crew.Seat;
 import coref.inference.rows.Resolution;
 import coref.store.Manifest;
-import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * What is settled when an epoch begins.
+ * How an epoch's shards are dealt into tasks.
  *
- * @param cores those that have shards then
  * @param shardsATask at most, since a task holds the mail of all its shards. A core with more runs
  *     several tasks, one after the other
  */
-record Plan(Routes routes, int cores, int shardsATask) {
+record Plan(int shardsATask, Routes.Hops hops) {
   /** Their mail takes about 300 MB in the worst stage. */
   private static final long MENTIONS_A_TASK = 300_000;
 
   /** So many shards with a full backlog. */
   private static final int FEWEST_SHARDS_A_TASK = 6;
 
-  /** Waits for the executors, and tries those again that failed in the last epoch. */
-  static Plan of(Crew crew, Manifest base, long mentions, Routes.Hops hops) throws IOException {
-    crew.forgive();
-    try {
-      crew.awaitExecutors();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Stopped while waiting for executors");
-    }
-    List<List<Seat>> seats = crew.assignment();
+  static Plan of(Manifest base, long mentions, Routes.Hops hops) {
+    return new Plan(shardsATask(base.resolution(), mentions, base.sharding().shards()), hops);
+  }
+
+  /** For mail to shards that stay with these runners. */
+  Routes routes(List<List<Seat>> seats) {
     Map<Seat, List<Integer>> shardsOf = new LinkedHashMap<>();
     for (int shard = 0; shard < seats.size(); shard++) {
       shardsOf.computeIfAbsent(seats.get(shard).get(0), seat -> new ArrayList<>()).add(shard);
     }
-    int most = shardsATask(base.resolution(), mentions, seats.size());
     List<List<Integer>> bundles = new ArrayList<>();
-    shardsOf.forEach((seat, shards) -> bundles.addAll(deal(shards, seat.cores(), most)));
-    int cores = shardsOf.keySet().stream().mapToInt(Seat::cores).sum();
-    return new Plan(Routes.of(bundles, hops), Math.min(cores, bundles.size()), most);
+    shardsOf.forEach((seat, shards) -> bundles.addAll(deal(shards, seat.cores(), shardsATask)));
+    return Routes.of(bundles, hops);
   }
 
   private static int shardsATask(Resolution left, long mentions, int shards) {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Which way mail goes between shards, for the length of an epoch.
+ * Which way a stage's mail goes, and what the partitions of its shuffle files hold.
  *
- * <p>A <em>bundle</em> is the shards of one task when the epoch began. With few bundles, a task
+ * <p>A <em>bundle</em> is the shards of one task when the stage began. With few bundles, a task
  * leaves one block for each. With many, they stand in a square grid and each is also a
  * <em>relay</em>: a task leaves one block for each row, a relay in that row collects the blocks of
  * its share of the senders, and leaves one for each column. So a task reads about as many blocks as

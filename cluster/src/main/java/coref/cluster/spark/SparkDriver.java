@@ -50,8 +50,8 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   @Override
-  public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, hops));
+  public EpochWorkers begin(Manifest base, long mentions) {
+    Lineage lineage = new Lineage(base, Plan.of(base, mentions, hops));
     workers = new SparkWorkers(shifts, crew, lineage, ++shuffle, this::sweep);
     return workers;
   }

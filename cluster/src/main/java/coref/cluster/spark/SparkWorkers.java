@@ -22,27 +22,29 @@ final class SparkWorkers implements EpochWorkers {
   private final List<StageReport> reports = new ArrayList<>();
   private volatile String running;
 
+  /** It tries those executors again that failed in the last attempt. */
   SparkWorkers(Courier courier, Crew crew, Lineage lineage, int shuffle, Runnable whenClosed) {
     this.courier = courier;
     this.crew = crew;
     this.lineage = lineage;
     this.shuffle = shuffle;
     this.whenClosed = whenClosed;
+    crew.forgive();
   }
 
   @Override
   public Sharding sharding() {
-    return new Sharding(lineage.plan().routes().shards());
+    return new Sharding(lineage.shards());
   }
 
   @Override
   public Tally run(Stage stage) {
     long began = System.nanoTime();
-    Step step = lineage.extend(stage);
+    Step step;
     Tasks tasks = new Tasks(courier, shuffle);
     running = stage.name();
     try {
-      new StageRunner(crew, lineage, step, tasks).run();
+      step = new StageRunner(crew, lineage, stage, tasks).run();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
@@ -63,7 +65,7 @@ final class SparkWorkers implements EpochWorkers {
     return StageReport.of(
             stage.name(),
             wallNanos,
-            lineage.plan().cores(),
+            Math.min(lineage.shards(), crew.seats().stream().mapToInt(Crew.Seat::cores).sum()),
             outcomes.stream().mapToLong(Outcome::nanos).toArray(),
             outcomes.stream().mapToLong(Outcome::bytesSent).sum())
         .onCluster(tasks.exchangeNanos(), tasks.lastToEnd().node());

@@ -13,6 +13,7 @@ import com.google.common.collect.Multiset;
 import coref.cluster.placement.Placement;
 import coref.cluster.spark.Crew.Seat;
 import coref.cluster.spark.Tasks.Ended;
+import coref.inference.stage.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,29 +47,32 @@ final class StageRunner {
 
   private final Crew crew;
   private final Lineage lineage;
-  private final Step stage;
+  private final Stage next;
   private final Tasks tasks;
   private final Multimap<Integer, Seat> failedOn = HashMultimap.create();
+  private Step stage;
   private Duration patience = SHORT_PATIENCE;
   private boolean repeating;
   private long reportedAt = System.nanoTime();
 
-  StageRunner(Crew crew, Lineage lineage, Step stage, Tasks tasks) {
+  StageRunner(Crew crew, Lineage lineage, Stage next, Tasks tasks) {
     this.crew = crew;
     this.lineage = lineage;
-    this.stage = stage;
+    this.next = next;
     this.tasks = tasks;
   }
 
-  void run() throws IOException, InterruptedException {
+  /** Returns its step. */
+  Step run() throws IOException, InterruptedException {
     try {
-      for (int attempt = 1; !stage.hasRun(); attempt++) {
+      for (int attempt = 1; ; attempt++) {
         try {
-          while (!stage.hasRun()) {
+          while (stage == null || !stage.hasRun()) {
             advance();
           }
+          return stage;
         } catch (IOException e) {
-          String failure = "Stage %s failed. %s".formatted(stage.work().name(), e.getMessage());
+          String failure = "Stage %s failed. %s".formatted(next.name(), e.getMessage());
           if (attempt == ATTEMPTS) {
             throw new IOException(failure, e);
           }
@@ -88,6 +92,10 @@ final class StageRunner {
 
   private void advance() throws IOException, InterruptedException {
     crew.awaitExecutors();
+    List<List<Seat>> seats = crew.assignment();
+    if (stage == null) {
+      stage = lineage.extend(next, lineage.plan().routes(seats));
+    }
     Set<String> reachable = crew.reachable();
     Step step = lineage.firstIncomplete(reachable);
     List<Running> live =
@@ -95,12 +103,11 @@ final class StageRunner {
     Set<Integer> covered = live.stream().flatMap(task -> task.parts().stream()).collect(toSet());
     List<Integer> idle =
         step.missing(reachable).stream().filter(part -> !covered.contains(part)).toList();
-    List<List<Seat>> seats = crew.assignment();
     if (step.hasRun() && !repeating) {
       repeating = true;
       LOG.warn("Output is lost: running {} again from {} on", idle, step.work().name());
     }
-    if (!launch(step, idle, part -> seats.get(lineage.shardOf(step, part)).get(0), live)) {
+    if (!launch(step, idle, part -> seats.get(step.shardOf(part)).get(0), live)) {
       relieve(step, live, seats, reachable);
     }
     if (System.nanoTime() - reportedAt > REPORT_EVERY.toNanos()) {
@@ -120,7 +127,7 @@ final class StageRunner {
         new Relief.Helpers() {
           @Override
           public List<Seat> of(int part) {
-            int shard = lineage.shardOf(step, part);
+            int shard = step.shardOf(part);
             return step.isMissing(part, reachable) && !failedOn.containsKey(shard)
                 ? seats.get(shard)
                 : List.of();
@@ -133,7 +140,7 @@ final class StageRunner {
 
           @Override
           public long bytesToFetch(int shard, Seat seat) {
-            return lineage.bytesToFetch(step, shard, seat.executor());
+            return Lineage.bytesToFetch(step, shard, seat.executor());
           }
         };
     Map<Integer, Seat> given = new Relief(live, helpers, System.nanoTime()).find(tasks.done(step));
@@ -147,7 +154,7 @@ final class StageRunner {
     int most = lineage.plan().partsATask(step.work());
     List<Courier.Task> orders = new ArrayList<>();
     parts.stream()
-        .sorted(lineage.byBundle(step))
+        .sorted(step.byBundle())
         .collect(groupingBy(seatOf, LinkedHashMap::new, toList()))
         .forEach(
             (seat, own) ->
@@ -203,7 +210,7 @@ final class StageRunner {
     crew.failed(task.seat);
     boolean hopeless = crew.hasSharedFault();
     for (int part : task.parts()) {
-      int shard = lineage.shardOf(task.step, part);
+      int shard = task.step.shardOf(part);
       hopeless |= failedOn.put(shard, task.seat) && failedOn.get(shard).size() >= Placement.HOLDERS;
     }
     return hopeless;

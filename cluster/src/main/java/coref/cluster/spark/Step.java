@@ -1,6 +1,7 @@
 package coref.cluster.spark;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +19,34 @@ final class Step {
   }
 
   private final Work work;
+  private final Layout before;
   private final Output[] outputs;
   private List<Reply.Done> tasks;
 
-  Step(Work work, int parts) {
+  Step(Work work, int parts, Layout before) {
+    this.before = before;
     this.work = work;
     this.outputs = new Output[parts];
   }
 
   Work work() {
     return work;
+  }
+
+  /** That of the stage whose mail it reads, or null if it is the first. */
+  Layout before() {
+    return before;
+  }
+
+  /** The shard whose nodes run a part. */
+  int shardOf(int part) {
+    return work instanceof Work.Relay ? before.shardOfRelay(part) : part;
+  }
+
+  /** Parts that come together in this order share their blocks. */
+  Comparator<Integer> byBundle() {
+    return Comparator.comparingInt(
+        part -> before == null ? part : before.partitionOf(shardOf(part)));
   }
 
   Output output(int part) {

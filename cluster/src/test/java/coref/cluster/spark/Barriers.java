@@ -61,7 +61,7 @@ final class Barriers implements Courier {
     for (int epoch = 1; epoch <= EPOCHS; epoch++) {
       long cpu = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       courier.orderBytes = 0;
-      Plan plan = Plan.of(crew, base, 0, new Routes.Hops(64, 1 << 10));
+      Plan plan = Plan.of(base, 0, new Routes.Hops(64, 1 << 10));
       SparkWorkers workers = new SparkWorkers(courier, crew, new Lineage(base, plan), 0, () -> {});
       for (int stage = 0; stage < STAGES; stage++) {
         // Every other stage has mail enough for one hop.

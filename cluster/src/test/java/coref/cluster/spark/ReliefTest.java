@@ -22,7 +22,7 @@ class ReliefTest implements Courier.Errand, Relief.Helpers {
           new Seat("c", "c", 1),
           new Seat("d", "d", 1));
 
-  private final Step step = new Step(new Work.RunStage(new Gossip(0), null), 20);
+  private final Step step = new Step(new Work.RunStage(new Gossip(0), null), 20, null);
   private final Running task = running(SLOW);
   private final List<Integer> skipped = new ArrayList<>();
   private double paceOfOthers = 1;

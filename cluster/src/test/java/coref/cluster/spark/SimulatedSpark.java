@@ -65,8 +65,8 @@ final class SimulatedSpark implements Courier, EpochWorkers.Factory {
   }
 
   @Override
-  public EpochWorkers begin(Manifest base, long mentions) throws IOException {
-    Lineage lineage = new Lineage(base, Plan.of(crew, base, mentions, hops));
+  public EpochWorkers begin(Manifest base, long mentions) {
+    Lineage lineage = new Lineage(base, Plan.of(base, mentions, hops));
     return new SparkWorkers(this, crew, lineage, 0, blocks::clear);
   }
 
