@@ -44,6 +44,7 @@ public final class Doorkeeper implements SparkPlugin {
       @Override
       public void init(PluginContext context, Map<String, String> settings) {
         guard(SparkEnv.get().blockManager().blockTransferService());
+        BlockStreams.install(SparkEnv.get().blockManager());
       }
     };
   }
@@ -51,7 +52,7 @@ public final class Doorkeeper implements SparkPlugin {
   /** Guards the port of one of Spark's services, from its next connection on. */
   static void guard(Object service) {
     try {
-      Object server = fieldOfType(TransportServer.class, service).get(service);
+      Object server = valueOfType(TransportServer.class, service);
       Field field = fieldOfType(List.class, server);
       List<Object> bootstraps = new ArrayList<>((List<?>) field.get(server));
       bootstraps.add((TransportServerBootstrap) Doorkeeper::guardConnection);
@@ -61,7 +62,11 @@ public final class Doorkeeper implements SparkPlugin {
     }
   }
 
-  private static Field fieldOfType(Class<?> type, Object owner) throws NoSuchFieldException {
+  static Object valueOfType(Class<?> type, Object owner) throws ReflectiveOperationException {
+    return fieldOfType(type, owner).get(owner);
+  }
+
+  static Field fieldOfType(Class<?> type, Object owner) throws NoSuchFieldException {
     for (Field field : owner.getClass().getDeclaredFields()) {
       if (field.getType() == type) {
         field.setAccessible(true);

@@ -1,33 +1,35 @@
 package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
+import com.google.common.primitives.Bytes;
 import coref.cluster.spark.Block.Holder;
 import coref.store.DiskReserve;
 import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
-import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.network.client.StreamCallback;
+import org.apache.spark.network.client.TransportClientFactory;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManager;
@@ -35,21 +37,42 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.ShuffleBlockBatchId;
 import scala.Option;
 
-/** Spark's shuffle files and its transfer service, with one request for each other executor. */
+/** Spark's shuffle files and its connections between executors: see {@link BlockStreams}. */
 final class SparkShuffle implements Shuffle {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** A block's bytes, or why there are none. */
-  private record Arrival(String name, byte[] bytes, Throwable failure) {}
+  private record Arrival(Block block, List<byte[]> pieces, Throwable failure) {
+    void handTo(BiConsumer<Block, byte[]> reader) throws UndeliveredException {
+      if (failure != null) {
+        throw new UndeliveredException(block, failure.toString());
+      }
+      try {
+        Frames.read(
+            block,
+            Bytes.concat(pieces.toArray(byte[][]::new)),
+            bytes -> reader.accept(block, bytes));
+      } catch (IOException e) {
+        throw new UndeliveredException(block, e.getMessage());
+      }
+    }
+  }
 
-  private final BlockManager blocks;
+  private final TransportClientFactory connections;
   private final IndexShuffleBlockResolver resolver;
   private final Holder holder;
   private final List<Long> tasks = new ArrayList<>();
   private int current = -1;
 
   SparkShuffle(SparkEnv spark) {
-    blocks = spark.blockManager();
+    BlockManager blocks = spark.blockManager();
+    try {
+      connections =
+          (TransportClientFactory)
+              FieldUtils.readField(blocks.blockTransferService(), "clientFactory", true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("This version of Spark connects in another way", e);
+    }
     resolver = (IndexShuffleBlockResolver) spark.blockingShuffleManager().shuffleBlockResolver();
     BlockManagerId id = blocks.blockManagerId();
     holder = new Holder(id.executorId(), id.host(), id.port());
@@ -104,94 +127,66 @@ final class SparkShuffle implements Shuffle {
   public void fetch(
       int shuffle, Collection<Block> wanted, Duration patience, BiConsumer<Block, byte[]> reader)
       throws IOException, InterruptedException {
-    Map<Holder, List<Block>> byHolder = wanted.stream().collect(groupingBy(Block::holder));
-    List<Block> own = byHolder.containsKey(holder) ? byHolder.remove(holder) : List.of();
-    Map<String, Block> awaited = new HashMap<>();
-    Listener listener = new Listener();
-    for (List<Block> request : requests(byHolder.values())) {
-      request.forEach(block -> awaited.put(idOf(shuffle, block).name(), block));
-      // Connecting can take seconds, so a task does not try one dead executor after another.
-      if (!listener.hasFailed) {
-        request(
-            request.get(0).holder(),
-            Lists.transform(request, block -> idOf(shuffle, block).name()),
-            listener);
+    BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    Map<Boolean, List<Block>> byOwn =
+        wanted.stream().collect(partitioningBy(block -> block.holder().equals(holder)));
+    for (Block block : byOwn.get(false)) {
+      try {
+        connections.createClient(block.holder().host(), block.holder().port()).stream(
+            idOf(shuffle, block).name(), new Download(block, arrivals));
+      } catch (IOException | RuntimeException e) {
+        throw new UndeliveredException(block, e.toString());
       }
     }
-    for (Block block : own) {
-      byte[] frames = bytesOf(resolver.getBlockData(idOf(shuffle, block), Option.empty()));
-      Frames.read(block, frames, partition -> reader.accept(block, partition));
+    for (Block block : byOwn.get(true)) {
+      ManagedBuffer file = resolver.getBlockData(idOf(shuffle, block), Option.empty());
+      try (InputStream in = file.createInputStream()) {
+        Frames.read(
+            block,
+            in.readNBytes(Math.toIntExact(file.size())),
+            bytes -> reader.accept(block, bytes));
+      }
     }
-    while (!awaited.isEmpty()) {
-      Arrival arrival = listener.arrivals.poll(patience.toMillis(), MILLISECONDS);
+    for (Set<Block> awaited = new LinkedHashSet<>(byOwn.get(false)); !awaited.isEmpty(); ) {
+      Arrival arrival = arrivals.poll(patience.toMillis(), MILLISECONDS);
       if (arrival == null) {
         throw new UndeliveredException(
-            awaited.values().iterator().next(), "no block came for " + patience.toSeconds() + " s");
+            awaited.iterator().next(), "no block came for " + patience.toSeconds() + " s");
       }
-      if (arrival.failure != null) {
-        throw new UndeliveredException(awaited.get(arrival.name), arrival.failure.toString());
-      }
-      Block block = awaited.remove(arrival.name);
-      try {
-        Frames.read(block, arrival.bytes, partition -> reader.accept(block, partition));
-      } catch (IOException e) {
-        throw new UndeliveredException(block, e.getMessage());
-      }
+      awaited.remove(arrival.block);
+      arrival.handTo(reader);
     }
-  }
-
-  /** One for each holder, as a rule. But Spark takes only one block of a file in a request. */
-  private static Collection<List<Block>> requests(Collection<List<Block>> byHolder) {
-    List<List<Block>> requests = new ArrayList<>();
-    for (List<Block> blocks : byHolder) {
-      Multiset<Long> files = HashMultiset.create();
-      requests.addAll(
-          blocks.stream().collect(groupingBy(block -> files.add(block.task(), 1))).values());
-    }
-    return requests;
-  }
-
-  private void request(Holder from, List<String> names, Listener listener) {
-    blocks
-        .blockTransferService()
-        .fetchBlocks(
-            from.host(),
-            from.port(),
-            from.executor(),
-            names.toArray(String[]::new),
-            listener,
-            null);
   }
 
   private static BlockId idOf(int shuffle, Block block) {
     return new ShuffleBlockBatchId(shuffle, block.task(), block.first(), block.last() + 1);
   }
 
-  private static byte[] bytesOf(ManagedBuffer buffer) throws IOException {
-    byte[] bytes = new byte[Math.toIntExact(buffer.size())];
-    try (DataInputStream in = new DataInputStream(buffer.createInputStream())) {
-      in.readFully(bytes);
-    }
-    return bytes;
-  }
+  private static final class Download implements StreamCallback {
+    private final Block block;
+    private final BlockingQueue<Arrival> arrivals;
+    private final List<byte[]> pieces = new ArrayList<>();
 
-  private static final class Listener implements BlockFetchingListener {
-    final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
-    volatile boolean hasFailed;
-
-    @Override
-    public void onBlockFetchSuccess(String name, ManagedBuffer buffer) {
-      try {
-        arrivals.add(new Arrival(name, bytesOf(buffer), null));
-      } catch (IOException e) {
-        onBlockFetchFailure(name, e);
-      }
+    Download(Block block, BlockingQueue<Arrival> arrivals) {
+      this.block = block;
+      this.arrivals = arrivals;
     }
 
     @Override
-    public void onBlockFetchFailure(String name, Throwable failure) {
-      arrivals.add(new Arrival(name, null, failure));
-      hasFailed = true;
+    public void onData(String name, ByteBuffer data) {
+      byte[] piece = new byte[data.remaining()];
+      data.get(piece);
+      pieces.add(piece);
+    }
+
+    @Override
+    public void onComplete(String name) {
+      arrivals.add(new Arrival(block, pieces, null));
+    }
+
+    @Override
+    public void onFailure(String name, Throwable failure) {
+      arrivals.add(new Arrival(block, null, failure));
     }
   }
 }
