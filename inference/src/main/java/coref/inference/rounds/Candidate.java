@@ -18,7 +18,7 @@ final class Candidate {
 
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
-  private double votes; long mask; static final double DOM = Integer.getInteger("dom", 0) / 100.0, TOP = Integer.getInteger("top", 0) / 100.0, SH = Integer.getInteger("sh", 25) / 100.0;
+  private double votes;
 
   private Candidate(long entity) {
     this.entity = entity;
@@ -33,22 +33,22 @@ final class Candidate {
                 : Long.compare(one.holders(), other.holders()));
     Long2ObjectMap<Candidate> all = new Long2ObjectLinkedOpenHashMap<>(32);
     double most = 0;
-    long bit = 0; long last = -1; for (Pair pair : pairs) { if (pair.key() != last) { last = pair.key(); bit = bit == 0 ? 1 : Long.rotateLeft(bit, 1); }
+    for (Pair pair : pairs) {
       double vote = 1 / Math.sqrt((double) pair.holders());
       for (long entity : pair.candidates()) {
         Candidate candidate = all.computeIfAbsent(entity, Candidate::new);
-        candidate.add(pair.key(), vote); candidate.mask |= bit;
+        candidate.add(pair.key(), vote);
         most = Math.max(most, candidate.votes);
       }
     }
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
-      if (candidate.votes >= SH * most) {
+      if (candidate.votes >= LEAST_SHARE * most) {
         best.add(candidate);
       }
     }
     best.sort((one, other) -> Double.compare(other.votes, one.votes));
-    if (!best.isEmpty()) { Candidate top = best.get(0); best.removeIf(c -> top.votes >= TOP && c.votes < DOM * top.votes && (c.mask & ~top.mask) == 0); } return best.subList(0, Math.min(MOST, best.size()));
+    return best.subList(0, Math.min(MOST, best.size()));
   }
 
   private void add(long key, double vote) {
