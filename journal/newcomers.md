@@ -51,6 +51,9 @@ On 500,000, with the same model code, a day went from 237 to 162 µs. F1 after t
 These were changed constants, never committed. A day may fall 0.005 below resolving from scratch, and 0.02
 where it joins or splits. We did not spend that margin for a tenth of the time.
 
+Later we tried offering nothing to a candidate whose shared keys are all shared by one with twice its votes (`7dc58a2`). It brings
+no evidence that the two old entities have not seen. On a million that cut a day's offers from 4.5 to 3.6 and its time by a tenth, for .001 of F1: the same bargain, and we declined it again.
+
 Our wrong guess was that the second round only repeats the first. In a crowded block a probe draws a
 few holders at random, so each further look finds some that the last one missed.
 
