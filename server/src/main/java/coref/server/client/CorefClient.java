@@ -41,6 +41,11 @@ public final class CorefClient {
   private static final Duration CONNECT = Duration.ofSeconds(3);
   private static final Duration SILENCE = Duration.ofSeconds(20);
 
+  /** A feed that is ahead of the epochs sends its bodies again and again, so it slows down. */
+  private static final int REFUSALS_A_STEP = 3;
+
+  private static final int MOST_STEPS = 4;
+
   /** A URL that has never answered is more likely wrong than down. */
   private static final Duration FIRST_CONTACT = Duration.ofSeconds(10);
 
@@ -157,6 +162,7 @@ public final class CorefClient {
       throws IOException, InterruptedException {
     request.header("Authorization", "Bearer " + token);
     long failingSince = 0;
+    int refusals = 0;
     for (int failures = 0; ; ) {
       URI gateway = gateways.choose();
       long pause;
@@ -167,6 +173,7 @@ public final class CorefClient {
         }
         failures = 0;
         pause = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
+        pause *= Math.min(1 + refusals++ / REFUSALS_A_STEP, MOST_STEPS);
       } catch (IOException e) {
         failingSince = failures++ == 0 ? System.nanoTime() : failingSince;
         if (isFinal(e) || hasWaitedEnough(Duration.ofNanos(System.nanoTime() - failingSince))) {
