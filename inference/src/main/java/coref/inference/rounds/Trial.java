@@ -18,11 +18,11 @@ import java.util.Map;
  *
  * @param regret in nats for each mention, of the type that has more
  */
-record Trial(Model model, double regret) {
+public record Trial(Model model, double regret) {
   /** Up to this, old models lost less than 0.002 of F1 (journal/a-load-without-a-refit.md). */
   private static final double BEARABLE = 0.05;
 
-  static Trial of(Model old, Sample sample) {
+  public static Trial of(Model old, Sample sample) {
     Model model = Fitting.fit(sample);
     return new Trial(
         model,
@@ -36,7 +36,7 @@ record Trial(Model model, double regret) {
     return regret > BEARABLE;
   }
 
-  static double regret(Model old, Model model, List<Mention> mentions) {
+  private static double regret(Model old, Model model, List<Mention> mentions) {
     if (mentions.isEmpty()) {
       return 0;
     }

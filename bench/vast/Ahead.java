@@ -1,0 +1,126 @@
+import coref.corpus.Corpus;
+import coref.corpus.Planted;
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import coref.inference.batch.Resolver;
+import coref.inference.rounds.Fitting;
+import coref.inference.rounds.Settings;
+import coref.inference.rounds.Trial;
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.features.Name;
+import coref.model.features.Words;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a load loses by keeping the model of its first epoch, made for so many times that epoch.
+ * It resolves some whole clans, and all entities that three days join or split.
+ *
+ * <pre>java -cp 'cli/target/jars/*' bench/vast/Ahead.java EPOCHS TIMES...</pre>
+ */
+public final class Ahead {
+  private static final long EPOCH = 1_600_000;
+  private static final int DAYS = 3;
+  private static final long IN_CLANS = 250_000;
+
+  private final List<Planted> kept = Collections.synchronizedList(new ArrayList<>());
+  private final Set<Long> revised = new HashSet<>();
+
+  public static void main(String[] args) {
+    Ahead ahead = new Ahead();
+    List<byte[]> parts = ahead.cut(Integer.parseInt(args[0]));
+    Sample whole = merged(parts);
+    System.out.println("model, regret; precision, recall and F1 of the clans, and of the revised");
+    ahead.print("all", Fitting.fit(whole), whole);
+    for (int i = 1; i < args.length; i++) {
+      Sample first = merged(parts.subList(0, 1));
+      first.extrapolate(Double.parseDouble(args[i]));
+      ahead.print("x " + args[i], Fitting.fit(first), whole);
+    }
+  }
+
+  /** Gives the sample of each epoch and day. */
+  private List<byte[]> cut(int epochs) {
+    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 77, epochs * EPOCH));
+    for (int day = 1; day <= DAYS; day++) {
+      corpus.forEachEntity(day, revised::add);
+    }
+    revised.removeIf(entity -> !Corpus.isRevised(entity));
+    List<byte[]> parts = IntStream.range(0, epochs + DAYS).parallel().mapToObj(part -> {
+      int day = Math.max(0, part - epochs + 1);
+      long from = day == 0 ? part * EPOCH : 0;
+      Sample sample = new Sample(1);
+      corpus.forEach(day, from, day == 0 ? from + EPOCH : corpus.size(day), planted -> {
+        sample.offer(planted.mention());
+        if (isRevised(planted) || clan(planted.mention()) % (epochs * EPOCH / IN_CLANS) == 0) {
+          kept.add(planted);
+        }
+      });
+      return sample.toBytes();
+    }).toList();
+    kept.sort(Comparator.comparing(planted -> planted.mention().id()));
+    return parts;
+  }
+
+  private void print(String name, Model model, Sample whole) {
+    Map<String, Long> found = new HashMap<>();
+    try (Resolver resolver = new Resolver(16, 4, Settings.STANDARD, model)) {
+      resolver.resolve((part, parts, consumer) -> {
+        for (int i = part; i < kept.size(); i += parts) {
+          consumer.accept(kept.get(i).mention());
+        }
+      });
+      resolver.forEachAssignment(found::put);
+    }
+    Function<Planted, Long> entity = planted -> found.get(planted.mention().id());
+    System.out.printf(
+        "%-6s %.3f   %s   %s%n",
+        name,
+        Trial.of(model, whole).regret(),
+        bCubed(entity, planted -> !isRevised(planted)),
+        bCubed(entity, this::isRevised));
+  }
+
+  private String bCubed(Function<Planted, Long> found, Predicate<Planted> slice) {
+    Function<Planted, List<Long>> pair = planted -> List.of(planted.entity(), found.apply(planted));
+    Function<Planted, Double> both = sizes(pair);
+    Function<Planted, Double> predicted = sizes(found);
+    Function<Planted, Double> truth = sizes(Planted::entity);
+    List<Planted> some = kept.stream().filter(slice).toList();
+    double precision = some.stream().mapToDouble(m -> both.apply(m) / predicted.apply(m)).sum() / some.size();
+    double recall = some.stream().mapToDouble(m -> both.apply(m) / truth.apply(m)).sum() / some.size();
+    return "%.4f %.4f %.4f".formatted(precision, recall, 2 * precision * recall / (precision + recall));
+  }
+
+  private Function<Planted, Double> sizes(Function<Planted, ?> group) {
+    Map<Object, Long> sizes = kept.stream().collect(Collectors.groupingBy(group, Collectors.counting()));
+    return planted -> (double) sizes.get(group.apply(planted));
+  }
+
+  private boolean isRevised(Planted planted) {
+    return revised.contains(planted.entity());
+  }
+
+  private static Sample merged(List<byte[]> parts) {
+    Sample sample = new Sample(1);
+    parts.forEach(sample::merge);
+    return sample;
+  }
+
+  private static long clan(Mention mention) {
+    return Hashes.of(Words.sound(Name.of(mention).clan(mention.type() == Mention.Type.PERSON)), 5);
+  }
+}
