@@ -1,5 +1,7 @@
 # Saying no to a feed, and knowing when it is in
 
+The next epoch of a load now [arrives while one runs](loading-a-base.md#ingest-beside-the-epoch), so epochs on a cluster no longer alternate in size.
+
 ## Backpressure
 
 An epoch must take everything that was acknowledged (promise 5), so only the gateways can bound its

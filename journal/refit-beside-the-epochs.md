@@ -1,5 +1,7 @@
 # Refitting without stopping
 
+A large load [no longer ends in a refit](loading-a-base.md).
+
 **The problem.** A snapshot has one model and an exact score. Stored summaries have the model's
 weights baked in, and keys depend on which values are rare. So a new model invalidates every entity
 and the whole key index, while mentions keep coming and ids have to last.

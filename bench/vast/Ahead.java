@@ -47,7 +47,7 @@ public final class Ahead {
     ahead.print("all", Fitting.fit(whole), whole);
     for (int i = 1; i < args.length; i++) {
       Sample first = merged(parts.subList(0, 1));
-      first.extrapolate(Double.parseDouble(args[i]));
+      first.extrapolate(Integer.parseInt(args[i]));
       ahead.print("x " + args[i], Fitting.fit(first), whole);
     }
   }

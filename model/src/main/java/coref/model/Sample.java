@@ -118,9 +118,9 @@ public final class Sample {
   }
 
   /** Takes the sample for one of a corpus so many times as large, which is yet to come. */
-  public void extrapolate(double times) {
+  public void extrapolate(int times) {
     for (int type = 0; type < offered.length; type++) {
-      offered[type] = Math.round(offered[type] * times);
+      offered[type] *= times;
     }
   }
 

@@ -19,13 +19,14 @@ import java.util.concurrent.CompletableFuture;
  * tiny, or that this epoch has more than doubled, goes through all of it at once.
  *
  * <p>Rescoring is dear, and is avoided twice over. A model that is fitted at the start of a load is
- * made for a larger corpus. And unless it was asked for, a new model has to win a {@link Trial}.
+ * made for a larger corpus. At the end of the load it stays, if its size is about right and no new
+ * one beats it in a {@link Trial}.
  */
 final class Refitting {
   /**
    * The growth since the fit that calls for another, at the next lull in ingest. A refit costs most
-   * of what resolving the corpus again would, and a model that is 16 times too small loses 0.002 of
-   * F1.
+   * of what resolving the corpus again would, and a model that is 16 times too small loses up to
+   * 0.009 of F1.
    */
   private static final int GROWTH = 8;
 
@@ -33,10 +34,10 @@ final class Refitting {
   private static final int GROWTH_WHILE_BUSY = 32;
 
   /**
-   * How much larger a corpus a load's first model is made for. Entities grow more slowly than
-   * mentions, so it suits a load of two epochs as well as one of fifteen.
+   * How much larger a corpus a load's first model is made for. It then suits a load of 4 to 32
+   * epochs. A shorter one ends in a refit, which at that size is cheap.
    */
-  private static final double AHEAD = 2.5;
+  private static final int AHEAD = 4;
 
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
@@ -97,7 +98,8 @@ final class Refitting {
   }
 
   Fitted save(Model model, Size size) {
-    return new Fitted(model.version(), models.save(model), size.mentions, size.companies);
+    return new Fitted(
+        model.version(), models.save(model), size.mentions, size.companies, model.corpusSize());
   }
 
   /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */
@@ -148,7 +150,9 @@ final class Refitting {
         && !state.isFitting()) {
       state = state.with(TRYING);
     } else if (state.is(Phase.DUE)
-        || (state.refit == null && isOutgrown(state.model, previous, size))) {
+        || (state.refit == null
+            && (size.mentions < state.model.madeFor()
+                || isOutgrown(state.model, previous, size)))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
     RefitRoom room = models.roomForRefit();
@@ -219,12 +223,16 @@ final class Refitting {
 
   private State judge(State state) {
     Trial trial = takeTrial();
-    if (trial.isWorthRescoring()) {
+    Fitted old = state.model;
+    boolean ofItsSize =
+        old.madeFor() <= surveyed.mentions && surveyed.mentions < GROWTH * old.madeFor();
+    if (!ofItsSize || trial.isWorthRescoring()) {
       fitting = CompletableFuture.completedFuture(trial);
       return state.with(FITTING);
     }
-    Fitted old = state.model;
-    Fitted kept = new Fitted(old.version(), old.address(), surveyed.mentions, surveyed.companies);
+    Fitted kept =
+        new Fitted(
+            old.version(), old.address(), surveyed.mentions, surveyed.companies, old.madeFor());
     return new State(kept, state.generation, state.score, null);
   }
 

@@ -19,8 +19,8 @@ import java.util.Map;
  * @param regret in nats for each mention, of the type that has more
  */
 public record Trial(Model model, double regret) {
-  /** Up to this, old models lost less than 0.002 of F1 (journal/a-load-without-a-refit.md). */
-  private static final double BEARABLE = 0.05;
+  /** Twice that of a load's first model, if the load is all alike (journal/loading-a-base.md). */
+  private static final double BEARABLE = 0.03;
 
   public static Trial of(Model old, Sample sample) {
     Model model = Fitting.fit(sample);

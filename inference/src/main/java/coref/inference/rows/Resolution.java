@@ -39,8 +39,11 @@ public record Resolution(
   /**
    * A saved model: its version, where it is kept, how many mentions it was fitted to or last tried
    * on, and how many of those were of companies.
+   *
+   * @param madeFor the size of the corpus that its weights assume
    */
-  public record Fitted(String version, String address, long corpusSize, long companies)
+  public record Fitted(
+      String version, String address, long corpusSize, long companies, long madeFor)
       implements Serializable {}
 
   /**

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,20 +126,21 @@ final class DistributorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLoadEndsInARefitOnlyIfItsLaterMentionsAreUnlikeItsFirst(boolean unlike) {
+  @CsvSource({"4, false, true", "4, true, false", "2, false, false"})
+  void aLoadKeepsItsFirstModelUnlessItEndsEarlyOrItsMentionsChange(
+      int epochs, boolean unlike, boolean kept) {
     try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
-      resolver.advance(send(people.mentions("first", 10_001, 80_000)).beginningLoad(), false);
+      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(), false);
       Fitted first = resolver.resolution().model();
-      assertThat(resolver.model().corpusSize()).isGreaterThan(20_000);
-      for (int epoch = 1; epoch <= 2; epoch++) {
-        List<Mention> later = people.mentions(epoch + "-", 6000, 80_000);
+      // No epoch may find the corpus both tiny and doubled, or it would refit at once.
+      for (int epoch = 1; epoch < epochs; epoch++) {
+        List<Mention> later = people.mentions(epoch + "-", 5000 + 500 * (epoch - 1), 80_000);
         resolver.advance(send(unlike ? withPlaceholder(later) : later), false);
       }
       Fitted last = resolver.resolve(source(List.of())).model();
-      assertThat(last.corpusSize()).isEqualTo(22_001);
-      assertThat(last.version().equals(first.version())).isEqualTo(!unlike);
-      Audit.of(resolver, corpus);
+      assertThat(last.corpusSize()).isEqualTo(corpus.size());
+      assertThat(last.version().equals(first.version())).isEqualTo(kept);
+      assertThat(last.madeFor()).isEqualTo(corpus.size());
     }
   }
 
