@@ -49,7 +49,7 @@ import java.util.function.Function;
 
 /** Measures the directory alone, on real segments, with the planted truth as the assignment. */
 public final class DirectoryTrial {
-  private static final int SHARDS = 8;
+  private static final int SHARDS = 32;
   private static final int EPOCH_MENTIONS = 250_000;
   private static final int QUERIES = 20_000;
 
@@ -99,12 +99,15 @@ public final class DirectoryTrial {
       for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {
         System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));
       }
-      System.out.println();
       if (day == 3) {
         weighDelta(workers, to - from);
       }
       long epoch = manifest.epoch() + 1;
-      var stacks = WriteSegments.stacks(workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT)));
+      start = cpuNanos();
+      Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
+      System.out.printf(" writing all tables: %.1f us, a delta of %d B and merges of %d B%n", (cpuNanos() - start) / 1e3 / (to - from),
+          written.get(WriteSegments.DELTA_BYTES) / (to - from), written.get(WriteSegments.COMPACTED_BYTES) / (to - from));
+      var stacks = WriteSegments.stacks(written);
       manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
     }
     views.forEach(ShardView::close);
@@ -126,7 +129,6 @@ public final class DirectoryTrial {
       }));
       System.out.printf(" %s %.2f rows, %d B;", table.name(), (double) sums.get("rows") / mentions, sums.get("bytes") / mentions);
     }
-    System.out.println();
   }
 
   private List<Table> tables() {

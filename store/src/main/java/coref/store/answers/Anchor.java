@@ -1,13 +1,10 @@
 package coref.store.answers;
 
-import static java.util.Comparator.naturalOrder;
-
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
 import coref.model.Hashes;
 import coref.model.Mention;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +22,15 @@ import java.util.Set;
  * for the letters; and 20 bits of the name, with its type. So keys that agree in two letters are
  * one {@linkplain Table#GROUP_BITS group}.
  *
+ * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
+ * large cluster can hold. There an anchor has several parts, and a search asks them all.
+ *
  * @param text a word, or an end of one with "…" for the remainder
+ * @param part chosen by the whole name
  */
-record Anchor(String text) {
+record Anchor(String text, int part) {
+  static final int SHARDS_A_PART = 512;
+
   private static final int LETTER_BITS = 5;
   private static final int LETTERS = 3;
   private static final int NAME_BITS = Table.GROUP_BITS - LETTER_BITS;
@@ -36,9 +39,6 @@ record Anchor(String text) {
   private static final long PLACES = (2L << END_BIT) - 1 << NAME_BITS;
   private static final int FILED_WORDS = 8;
   private static final int SOUGHT_WORDS = 5;
-
-  private static final Comparator<String> LONGEST_FIRST =
-      Comparator.comparingInt((String word) -> -word.length()).thenComparing(word -> word);
 
   /**
    * The places from {@code first} to {@code last}.
@@ -49,33 +49,49 @@ record Anchor(String text) {
   record Range(int first, int last, String like, boolean close) {}
 
   /** Where a name is filed, whatever the order of its words. The first is likely the rarest. */
-  static List<Anchor> of(SearchName name) {
+  static List<Anchor> of(SearchName name, Sharding sharding) {
     List<String> words = longest(name, FILED_WORDS);
-    Set<Anchor> anchors = new LinkedHashSet<>();
-    words.forEach(word -> anchors.add(new Anchor(word)));
+    int part = (int) ((name.key(Mention.Type.PERSON) >>> Integer.SIZE) % parts(sharding));
+    List<Anchor> anchors = new ArrayList<>(words.size());
+    words.forEach(word -> add(word, part, anchors));
     if (words.size() == 1) {
-      addEnds(words.get(0), words.get(0).length(), anchors);
-    }
-    return List.copyOf(anchors);
-  }
-
-  /** Where to look for a name and those like it. */
-  static Set<Anchor> like(SearchName name) {
-    List<String> words = longest(name, SOUGHT_WORDS);
-    Set<Anchor> anchors = new LinkedHashSet<>();
-    words.forEach(word -> anchors.add(new Anchor(word)));
-    if (words.size() == 1) {
-      addEnds(words.get(0), words.get(0).length() - 1, anchors);
-      addEnds(words.get(0), words.get(0).length() + 1, anchors);
+      addEnds(words.get(0), words.get(0).length(), part, anchors);
     }
     return anchors;
   }
 
+  /** Where to look for a name and those like it. */
+  static List<Anchor> like(SearchName name, Sharding sharding) {
+    List<String> words = longest(name, SOUGHT_WORDS);
+    List<Anchor> anchors = new ArrayList<>();
+    for (int part = 0; part < parts(sharding); part++) {
+      for (String word : words) {
+        add(word, part, anchors);
+      }
+      if (words.size() == 1) {
+        addEnds(words.get(0), words.get(0).length() - 1, part, anchors);
+        addEnds(words.get(0), words.get(0).length() + 1, part, anchors);
+      }
+    }
+    return anchors;
+  }
+
+  private static int parts(Sharding sharding) {
+    return (sharding.shards() - 1) / SHARDS_A_PART + 1;
+  }
+
   /** As long as suits a word of {@code length} letters. */
-  private static void addEnds(String word, int length, Set<Anchor> anchors) {
+  private static void addEnds(String word, int length, int part, List<Anchor> anchors) {
     int end = Math.min(word.length(), headOf(length));
-    anchors.add(new Anchor(word.substring(0, end) + "…"));
-    anchors.add(new Anchor("…" + word.substring(word.length() - end)));
+    add(word.substring(0, end) + "…", part, anchors);
+    add("…" + word.substring(word.length() - end), part, anchors);
+  }
+
+  private static void add(String text, int part, List<Anchor> anchors) {
+    Anchor anchor = new Anchor(text, part);
+    if (!anchors.contains(anchor)) {
+      anchors.add(anchor);
+    }
   }
 
   private static int headOf(int length) {
@@ -83,9 +99,8 @@ record Anchor(String text) {
   }
 
   private static List<String> longest(SearchName name, int most) {
-    List<String> words = new ArrayList<>(name.majorWords());
-    words.sort(LONGEST_FIRST);
-    return words.subList(0, Math.min(most, words.size()));
+    List<String> words = name.majorWords();
+    return words.size() <= most ? words : words.subList(0, most);
   }
 
   private boolean isWord() {
@@ -94,7 +109,7 @@ record Anchor(String text) {
 
   /** The first key of a place. */
   long key(int place) {
-    return Sharding.key(Hashes.of(text)) & ~(PLACES | NAME) | (long) place << NAME_BITS;
+    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME)) | (long) place << NAME_BITS;
   }
 
   long lastKey(int place) {
@@ -115,18 +130,19 @@ record Anchor(String text) {
     List<String> words = longest(name, FILED_WORDS);
     String partner =
         words.size() == 1
-            ? name.words().stream()
-                .filter(word -> word.length() == 1)
-                .min(naturalOrder())
-                .orElse("")
+            ? name.leastInitial()
             : words.get((words.indexOf(text) + 1) % words.size());
     return key(byHead(partner)) | name.key(type) & NAME;
   }
 
-  /** The id that the name's {@link Namesakes} have under its first anchor. */
-  static long siftedList(SearchName name, Mention.Type type) {
-    Anchor first = new Anchor(longest(name, 1).get(0));
-    return Namesakes.id(first.home(name, type), first.rest(name));
+  /** The first anchor of a name that is filed under this one. */
+  Anchor first(SearchName name) {
+    return new Anchor(name.majorWords().get(0), part);
+  }
+
+  /** The id that the name's {@link Namesakes} have here, if it needs any. */
+  long list(SearchName name, Mention.Type type) {
+    return Namesakes.id(home(name, type), rest(name));
   }
 
   /** Whether the order of a name's words makes a difference to its {@link #places}. */
@@ -136,12 +152,11 @@ record Anchor(String text) {
 
   /** The places of a name that is spelt in this order, among which its home may be. */
   int[] places(SearchName name) {
-    List<String> words = name.majorWords();
-    if (words.size() == 1) {
+    if (name.majorWords().size() == 1) {
       return new int[] {byHead(name.initial())};
     }
-    String first = words.get(0);
-    String last = words.get(words.size() - 1);
+    String first = name.outerWord(true);
+    String last = name.outerWord(false);
     if (text.equals(first) || text.equals(last)) {
       String partner = text.equals(first) ? last : first;
       return new int[] {byHead(partner), byTail(partner)};
@@ -187,24 +202,29 @@ record Anchor(String text) {
     return new Range(place & ~free, place | free, like, close);
   }
 
-  /** Past the end of a word, a letter is 0. */
   private static int byHead(String word) {
-    int place = 0;
-    for (int i = 0; i < LETTERS; i++) {
-      place = place << LETTER_BITS | (i < word.length() ? word.charAt(i) % 31 + 1 : 0);
-    }
-    return place;
+    return letters(word, 0, 1);
   }
 
   private static int byTail(String word) {
-    return 1 << END_BIT | byHead(new StringBuilder(word).reverse().toString());
+    return 1 << END_BIT | letters(word, word.length() - 1, -1);
   }
 
-  /** What entries keep of a name: its words but this one, in order. */
+  /** Past the end of a word, a letter is 0. */
+  private static int letters(String word, int from, int step) {
+    int letters = 0;
+    for (int i = 0; i < LETTERS; i++) {
+      int letter = i < word.length() ? word.charAt(from + i * step) % 31 + 1 : 0;
+      letters = letters << LETTER_BITS | letter;
+    }
+    return letters;
+  }
+
+  /** What entries keep of a name: its words but this one, sorted. */
   String rest(SearchName name) {
-    List<String> rest = new ArrayList<>(name.words());
+    List<String> rest = new ArrayList<>(name.sorted());
     rest.remove(text);
-    return new SearchName(rest).text();
+    return rest.size() == 1 ? rest.get(0) : String.join(" ", rest);
   }
 
   /** The name of which an entry keeps the rest. */

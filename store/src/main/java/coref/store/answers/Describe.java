@@ -50,20 +50,21 @@ record Describe(long epoch) implements Stage {
       if (from == 0 && digest == null) {
         digest = tells ? profile.digest() : Digest.NONE;
       }
+      List<Anchor> anchors = Anchor.of(name.words, shard.sharding());
       if (from != to || (to != 0 && !name.newOrders.isEmpty())) {
-        post(mail, name, entity, from, to, from == 0 ? digest : Digest.NONE);
+        post(mail, name, anchors, entity, from, to, from == 0 ? digest : Digest.NONE);
       }
       if (from != 0 && to != 0 && newTerms != null) {
-        ByteWriter out = mail.post(NEW_TERMS, Anchor.siftedList(name.words, name.type));
+        ByteWriter out = mail.post(NEW_TERMS, anchors.get(0).list(name.words, name.type));
         new Namesake(entity, to).writeTo(out);
         out.bytes(newTerms);
       }
     }
   }
 
-  private static void post(Mail mail, Name name, long entity, int from, int to, byte[] digest) {
+  private static void post(Mail mail, Name name, List<Anchor> anchors, long entity, int from, int to, byte[] digest) {
     boolean first = true;
-    for (Anchor anchor : Anchor.of(name.words)) {
+    for (Anchor anchor : anchors) {
       long home = anchor.home(name.words, name.type);
       IntSet places = new IntArraySet();
       for (SearchName order : name.newOrders) {

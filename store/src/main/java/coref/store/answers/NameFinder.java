@@ -67,7 +67,7 @@ final class NameFinder {
         best = best();
       }
     }
-    return best.stream().map(NameFinder::match).toList();
+    return best.stream().map(this::match).toList();
   }
 
   private void findSame() {
@@ -134,11 +134,11 @@ final class NameFinder {
     }
   }
 
-  private static Match match(Found found) {
+  private Match match(Found found) {
     Mention.Type type = TypeBit.in(found.row);
     List<Namesake> largest = found.entry.largest();
     boolean more = found.entry.isLong() && largest.size() == NameEntry.LISTED;
-    long list = more ? Anchor.siftedList(found.name, type) : Ids.NONE;
+    long list = more ? anchor.first(found.name).list(found.name, type) : Ids.NONE;
     return new Match(found.name.key(type), found.score, largest, list);
   }
 }

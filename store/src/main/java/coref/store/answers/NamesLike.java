@@ -46,13 +46,13 @@ record NamesLike(
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.string(anchor.text()).string(String.join(" ", name.words())).varint(types.size());
+    out.string(anchor.text()).varint(anchor.part()).string(String.join(" ", name.words())).varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
     out.varint(limit).varint(narrowed ? 1 : 0);
   }
 
   static NamesLike readFrom(ByteReader in) {
-    Anchor anchor = new Anchor(in.string());
+    Anchor anchor = new Anchor(in.string(), in.count());
     SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {

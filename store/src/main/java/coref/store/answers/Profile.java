@@ -146,12 +146,12 @@ final class Profile {
     long item = itemOf(spelling, key);
     long count = multiset.count(item);
     if (count == 0 || count + amount == 0) {
-      List<SearchName> held = spellingsOf(key);
+      List<List<String>> held = spellingsOf(key);
       Name name =
           names.computeIfAbsent(
               key, (long absent) -> new Name(words, spelling.type(), !held.isEmpty()));
       name.isHeld = count + amount > 0 || held.size() > (count == 0 ? 0 : 1);
-      if (count == 0 && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words)))) {
+      if (count == 0 && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words.words())))) {
         name.newOrders.add(words);
       }
     }
@@ -169,9 +169,9 @@ final class Profile {
     return SPELLINGS + ((name & (1L << NAME_BITS) - 1) << TEXT_BITS);
   }
 
-  /** A few are enough to tell whether a spelling is the name's last. */
-  private List<SearchName> spellingsOf(long name) {
-    List<SearchName> held = new ArrayList<>(0);
+  /** The words of a few of the name's spellings: enough to tell whether one is its last. */
+  private List<List<String>> spellingsOf(long name) {
+    List<List<String>> held = new ArrayList<>(0);
     long first = firstItemOf(name);
     multiset.scan(
         first,
@@ -180,7 +180,7 @@ final class Profile {
             return false;
           }
           SearchName words = SearchName.of(new String(payload, UTF_8));
-          return words.key(TypeBit.in(item)) != name || (held.add(words) && held.size() < 8);
+          return words.key(TypeBit.in(item)) != name || (held.add(words.words()) && held.size() < 8);
         });
     return held;
   }

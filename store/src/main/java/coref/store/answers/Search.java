@@ -73,7 +73,7 @@ final class Search {
 
   CompletableFuture<List<Hit>> run() {
     List<NamesLike> questions = new ArrayList<>();
-    Anchor.like(name)
+    Anchor.like(name, asker.sharding())
         .forEach(anchor -> questions.add(new NamesLike(anchor, name, types, limit, narrowed)));
     return asker
         .askAll(questions)

@@ -1,6 +1,5 @@
 package coref.store.answers;
 
-import coref.inference.stage.Sharding;
 import coref.model.Hashes;
 import coref.model.Mention;
 import java.util.ArrayList;
@@ -11,10 +10,8 @@ import java.util.function.BiPredicate;
 /**
  * A name as search sees it. Spellings that differ in case, accents, script, punctuation or the
  * order of their words are one name.
- *
- * @param words in the order of the spelling
  */
-record SearchName(List<String> words) {
+final class SearchName {
   /** The score of the very name that was asked for. Any other scores less. */
   static final int EXACT = 100;
 
@@ -41,6 +38,22 @@ record SearchName(List<String> words) {
           and of the"""
               .split("\\s+"));
 
+  private final List<String> words;
+
+  // Each is worked out when it is first needed.
+  private List<String> majorWords;
+  private List<String> sorted;
+  private long hash;
+
+  SearchName(List<String> words) {
+    this.words = words;
+  }
+
+  /** In the order of the spelling. */
+  List<String> words() {
+    return words;
+  }
+
   static SearchName of(String spelling) {
     List<String> words = SearchWords.of(spelling);
     if (words.isEmpty()) {
@@ -66,28 +79,64 @@ record SearchName(List<String> words) {
     return words;
   }
 
-  /** The words in order, as one string: equal for equal names. */
-  String text() {
-    List<String> sorted = new ArrayList<>(words);
-    sorted.sort(null);
-    return String.join(" ", sorted);
+  /** The words, the longest first: equal for equal names. */
+  List<String> sorted() {
+    if (sorted == null) {
+      List<String> copy = new ArrayList<>(words);
+      copy.sort((a, b) -> a.length() == b.length() ? a.compareTo(b) : b.length() - a.length());
+      sorted = copy;
+    }
+    return sorted;
   }
 
   /** A hash of the name, whose lowest bit is the type. */
   long key(Mention.Type type) {
-    return (Sharding.key(Hashes.of(text())) & ~1L) | TypeBit.of(type);
+    if (hash == 0) {
+      sorted().forEach(word -> hash = Hashes.of(hash, Hashes.of(word)));
+    }
+    return (hash & ~1L) | TypeBit.of(type);
   }
 
-  /** The words that carry the name: no initials or minor words, unless it has nothing else. */
+  /**
+   * The words that carry the name, the longest first: no initials or minor words, unless it has
+   * nothing else.
+   */
   List<String> majorWords() {
-    List<String> major = new ArrayList<>(words);
-    major.removeIf(SearchName::isMinor);
-    return major.isEmpty() ? words : major;
+    if (majorWords == null) {
+      List<String> major = new ArrayList<>(sorted());
+      major.removeIf(SearchName::isMinor);
+      majorWords = major.isEmpty() ? sorted : major;
+    }
+    return majorWords;
   }
 
-  /** Its first initial, or "". */
+  /** The first of the major words in the spelling, or the last. */
+  String outerWord(boolean first) {
+    for (int i = 0; ; i++) {
+      String word = words.get(first ? i : words.size() - 1 - i);
+      if (majorWords().contains(word)) {
+        return word;
+      }
+    }
+  }
+
+  /** Its first initial in the spelling, or "". */
   String initial() {
-    return words.stream().filter(word -> word.length() == 1).findFirst().orElse("");
+    return initialAmong(words);
+  }
+
+  /** Its first initial in the alphabet, or "". */
+  String leastInitial() {
+    return initialAmong(sorted());
+  }
+
+  private static String initialAmong(List<String> words) {
+    for (String word : words) {
+      if (word.length() == 1) {
+        return word;
+      }
+    }
+    return "";
   }
 
   private static boolean isMinor(String word) {

@@ -293,6 +293,26 @@ class SearchTest {
   }
 
   @Test
+  void aLargeClusterSpreadsTheNamesThatShareAWord() {
+    try (ScriptedCorpus large = new ScriptedCorpus(4 * Anchor.SHARDS_A_PART)) {
+      for (int i = 0; i < 800; i++) {
+        String name = "Acme" + i / 16 * 111 + " Services";
+        large.put(new Mention("m" + i, null, COMPANY, name, Map.of("n", "" + i), null), entity(i));
+      }
+      SnapshotReader reader = large.publish();
+      for (int shard = 0; shard < large.workers.sharding().shards(); shard++) {
+        List<Long> keys = new ArrayList<>();
+        large.workers.rows(shard).scan(Lexicon.TABLE, (key, row) -> keys.add(key));
+        assertThat(keys).as("of the 100 rows of the word").hasSizeLessThan(50);
+      }
+      for (int i = 16; i < 800; i += 16) {
+        assertThat(ids(reader, "Xcme" + i / 16 * 111 + " Services", null, Map.of("n", "" + i)))
+            .containsExactly(entity(i));
+      }
+    }
+  }
+
+  @Test
   void aDirectoryOfOtherWordsIsNotContinued() {
     corpus.workers.run((shard, mail, tally) -> Directory.checkEdition(shard, 0xBAD));
     add(1, "Maria Okafor", Map.of());

@@ -18,7 +18,7 @@ final class SearchWordsTest {
    */
   @Test
   void theWordsOfATextNeverChange() {
-    long hash = 0;
+    long hash = Hashes.of(String.join(" ", SearchWords.of("Großłęka Ельцин 邓晓兰 重庆市长安区 محمد")));
     for (int c = 0; c < 0x32400; c += 13) {
       hash =
           Hashes.of(hash, Hashes.of(String.join(" ", SearchWords.of("a" + Character.toString(c)))));
