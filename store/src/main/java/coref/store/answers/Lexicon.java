@@ -148,17 +148,14 @@ final class Lexicon {
       Namesake now = new Namesake(posting.entity(), posting.to());
       if (all == null && before.tier() == 0 && largest.size() == NameEntry.LISTED) {
         all = Namesakes.create(shard, id, posting.sifted());
-        largest.forEach(first -> all.add(shard, first, Digest.NONE));
+        largest.forEach(first -> all.move(shard, first.entity(), 0, first.tier(), Digest.NONE));
       }
       boolean listed = largest.remove(before);
       if (all == null && before.tier() != 0 && !listed) {
         throw Namesakes.lacks(id, before);
       }
       if (all != null) {
-        byte[] digest = before.tier() == 0 ? posting.digest() : all.remove(shard, before);
-        if (now.tier() != 0) {
-          all.add(shard, now, digest);
-        }
+        all.move(shard, posting.entity(), posting.from(), posting.to(), posting.digest());
         stale |= listed && now.tier() < before.tier();
       }
       if (now.tier() != 0) {

@@ -79,28 +79,30 @@ final class Namesakes {
     return new Namesakes(rows, id, sifted ? SIFTED : PLAIN);
   }
 
-  void add(Shard shard, Namesake namesake, byte[] digest) {
-    long position = position(namesake);
-    List<Item> items = items(position);
-    items.add(new Item((int) id, namesake.entity(), digest));
-    put(shard, position, items);
-    length++;
-    if (kind == INVERTED) {
-      index.count(shard, position, digest, 1);
+  /** From or to tier 0 if it joins or leaves. One that joins brings its digest. */
+  void move(Shard shard, long entity, int from, int to, byte[] joining) {
+    byte[] digest = joining;
+    long before = position(new Namesake(entity, from));
+    long now = position(new Namesake(entity, to));
+    if (from != 0) {
+      List<Item> items = items(before);
+      digest = items.remove(indexOf(new Namesake(entity, from), items)).digest;
+      put(shard, before, items);
+      length--;
     }
-  }
-
-  /** Returns its digest. */
-  byte[] remove(Shard shard, Namesake namesake) {
-    long position = position(namesake);
-    List<Item> items = items(position);
-    byte[] digest = items.remove(indexOf(namesake, items)).digest;
-    put(shard, position, items);
-    length--;
-    if (kind == INVERTED) {
-      index.count(shard, position, digest, -1);
+    if (to != 0) {
+      List<Item> items = items(now);
+      items.add(new Item((int) id, entity, digest));
+      put(shard, now, items);
+      length++;
     }
-    return digest;
+    boolean stays = from != 0 && to != 0 && TermIndex.pointer(before) == TermIndex.pointer(now);
+    if (kind == INVERTED && !stays && from != 0) {
+      index.count(shard, before, digest, -1);
+    }
+    if (kind == INVERTED && !stays && to != 0) {
+      index.count(shard, now, digest, 1);
+    }
   }
 
   /** Adds to an entity's digest. */
@@ -123,7 +125,7 @@ final class Namesakes {
     }
   }
 
-  /** Ends the adding and removing. */
+  /** Ends the moves. */
   void save(Shard shard) {
     if (kind == SIFTED && length >= INVERTED_FROM) {
       kind = INVERTED;

@@ -37,7 +37,7 @@ record TermIndex(long list) {
 
   /** Counts {@code amount} more entities with this digest at the position. */
   void count(Shard shard, long position, byte[] digest, int amount) {
-    long pointer = position >>> ENTITY_BITS + BAND_BITS << ENTITY_BITS | position & ENTITY;
+    long pointer = pointer(position);
     for (int i = 0; i < Math.max(1, Digest.size(digest)); i++) {
       long key = key(digest.length == 0 ? ANY : Digest.codeAt(digest, i), pointer);
       byte[] row = shard.get(TABLE, key);
@@ -61,6 +61,10 @@ record TermIndex(long list) {
     long next = Math.min(rarest.next, any.next);
     rarest.sorted.addAll(any.sorted);
     return new Pointers(rarest.sorted.headSet(next), next);
+  }
+
+  static long pointer(long position) {
+    return position >>> (ENTITY_BITS + BAND_BITS) << ENTITY_BITS | (position & ENTITY);
   }
 
   /** The positions that a pointer may mean. */
