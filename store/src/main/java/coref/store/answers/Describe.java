@@ -32,14 +32,12 @@ record Describe(long epoch) implements Stage {
 
   private static void update(
       Shard shard, Mail mail, long entity, List<Contribution> messages, History history) {
-    Card old = Card.of(shard, entity);
     Profile profile = new Profile(shard, entity);
     long oldSize = profile.size();
     int oldTier = profile.tier();
     boolean told = profile.hasFewSpellings();
     messages.forEach(profile::add);
     profile.save(shard);
-    CardCopies.send(mail, shard.sharding(), entity, old, Card.of(shard, entity));
     history.note(entity, oldSize, profile.size());
 
     boolean tells = profile.hasFewSpellings();

@@ -139,6 +139,6 @@ final class NameFinder {
     List<Namesake> largest = found.entry.largest();
     boolean more = found.entry.isLong() && largest.size() == NameEntry.LISTED;
     long list = more ? anchor.first(found.name).list(found.name, type) : Ids.NONE;
-    return new Match(found.name.key(type), found.score, largest, list, List.of());
+    return new Match(found.name.key(type), found.score, largest, list);
   }
 }

@@ -8,7 +8,6 @@ import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -28,7 +27,7 @@ record NamesLike(
    *
    * @param list the id of its sifted {@link Namesakes} if it may have more, or {@link Ids#NONE}
    */
-  record Match(long key, int score, List<Namesake> largest, long list, List<Card> cards) {
+  record Match(long key, int score, List<Namesake> largest, long list) {
     static final Comparator<Match> BEST_FIRST =
         Comparator.comparingInt((Match match) -> -match.score)
             .thenComparingInt(match -> -match.largest.get(0).tier())
@@ -65,15 +64,10 @@ record NamesLike(
   @Override
   public void answer(Lookup shard, ByteWriter out) {
     List<Match> matches = new NameFinder(shard.rows(), this).run();
-    Set<Long> sent = new HashSet<>();
     out.varint(matches.size());
     for (Match match : matches) {
       out.fixed64(match.key).varint(match.score).signed(match.list);
       Namesake.writeAll(match.largest, out);
-      for (Namesake namesake : match.largest) {
-        boolean wanted = !narrowed && sent.size() < limit && sent.add(namesake.entity());
-        out.bytes(wanted ? CardCopies.get(shard.rows(), anchor, namesake.entity()) : new byte[0]);
-      }
     }
   }
 
@@ -84,13 +78,7 @@ record NamesLike(
       long key = in.fixed64();
       int score = in.count();
       long list = in.signed();
-      List<Namesake> largest = Namesake.readAll(in);
-      List<Card> cards = new ArrayList<>();
-      for (int i = 0; i < largest.size(); i++) {
-        byte[] row = in.bytes();
-        cards.add(row.length == 0 ? null : Card.readFrom(new ByteReader(row)));
-      }
-      matches.add(new Match(key, score, largest, list, cards));
+      matches.add(new Match(key, score, Namesake.readAll(in), list));
     }
     return matches;
   }

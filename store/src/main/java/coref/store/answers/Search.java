@@ -103,14 +103,6 @@ final class Search {
         }
       }
     }
-    for (Match match : matches) {
-      for (int i = 0; i < match.cards().size(); i++) {
-        long entity = match.largest().get(i).entity();
-        if (match.cards().get(i) != null && candidates.containsKey(entity)) {
-          candidates.get(entity).card = match.cards().get(i).describe(entity);
-        }
-      }
-    }
     return narrowed ? read(sources) : drain(sources);
   }
 
