@@ -23,7 +23,7 @@ import coref.store.Cut;
 import coref.store.EpochReport;
 import coref.store.Manifest;
 import coref.store.answers.Directory;
-import coref.store.answers.Query;
+import coref.store.answers.NameQuery;
 import coref.store.answers.ShardAnswers;
 import coref.store.answers.SnapshotReader;
 import coref.store.compaction.Compactor;
@@ -181,15 +181,15 @@ public final class DirectoryTrial {
     for (int i = 0; i < QUERIES; i++) {
       sample.add(corpus.mention(0, random.nextLong(corpus.size(0))));
     }
-    search("warm-up", sample, m -> new Query(mistyped(m.name(), random), m.type(), Map.of(), 10));
-    search("name", sample, m -> new Query(m.name(), m.type(), Map.of(), 10));
-    search("name with a typo", sample, m -> new Query(mistyped(m.name(), random), m.type(), Map.of(), 10));
-    search("name and attributes", sample.subList(0, 2000), m -> new Query(m.name(), m.type(), m.attrs(), 10));
+    search("warm-up", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search("name", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10));
+    search("name with a typo", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search("name and attributes", sample.subList(0, 2000), m -> new NameQuery(m.name(), m.type(), m.attrs(), 10));
     List<Planted> withCity = sample.stream().filter(planted -> planted.mention().attrs().containsKey("city")).limit(2000).toList();
-    search("name and city", withCity, m -> new Query(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
-    search("hot name and city", withCity, m -> new Query(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
-    search("hot name", sample, m -> new Query(Corpus.HOT_NAME, null, Map.of(), 10));
-    search("hot name, absent value", sample.subList(0, 100), m -> new Query(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
+    search("name and city", withCity, m -> new NameQuery(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
+    search("hot name and city", withCity, m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
+    search("hot name", sample, m -> new NameQuery(Corpus.HOT_NAME, null, Map.of(), 10));
+    search("hot name, absent value", sample.subList(0, 100), m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
   }
 
   private static String mistyped(String name, Random random) {
@@ -197,7 +197,7 @@ public final class DirectoryTrial {
     return Character.isLetter(name.charAt(at)) ? name.substring(0, at) + 'x' + name.substring(at + 1) : name;
   }
 
-  private void search(String label, List<Planted> sample, Function<Mention, Query> query) throws IOException {
+  private void search(String label, List<Planted> sample, Function<Mention, NameQuery> query) throws IOException {
     List<Runnable> asked = new ArrayList<>();
     SnapshotReader reader = new SnapshotReader(manifest, (epoch, shard, request) -> {
       CompletableFuture<byte[]> reply = new CompletableFuture<>();

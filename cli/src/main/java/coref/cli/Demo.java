@@ -13,7 +13,7 @@ import coref.model.Mention;
 import coref.server.client.CorefClient;
 import coref.server.client.Exporter;
 import coref.server.client.Feed;
-import coref.store.answers.Query;
+import coref.store.answers.NameQuery;
 import coref.store.export.Claim;
 import coref.store.export.Verifier;
 import java.io.IOException;
@@ -27,8 +27,8 @@ import java.util.Map;
 final class Demo {
   private static final long SEED = 1;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final Query QUESTION =
-      new Query(Corpus.DEMO_NAME, Mention.Type.PERSON, Map.of(), 4);
+  private static final NameQuery QUESTION =
+      new NameQuery(Corpus.DEMO_NAME, Mention.Type.PERSON, Map.of(), 4);
 
   private final DemoService service;
   private final Corpus corpus;

@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.server.client.CorefClient;
-import coref.store.answers.Query;
+import coref.store.answers.NameQuery;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.Map;
 
 /** The entities that a search found, each with its first mentions, laid out for an analyst. */
-record Findings(Query query, long epoch, List<JsonNode> entities) {
+record Findings(NameQuery query, long epoch, List<JsonNode> entities) {
   private static final int WIDTH = 120;
 
-  static Findings of(CorefClient client, Query query, int mentions)
+  static Findings of(CorefClient client, NameQuery query, int mentions)
       throws IOException, InterruptedException {
     JsonNode found = client.get(path(query));
     // By id, since two of them may have become one since the search.
@@ -30,7 +30,7 @@ record Findings(Query query, long epoch, List<JsonNode> entities) {
     return new Findings(query, found.path("epoch").asLong(), List.copyOf(entities.values()));
   }
 
-  private static String path(Query query) {
+  private static String path(NameQuery query) {
     StringBuilder path = new StringBuilder("/v1/search?name=" + encode(query.name()));
     path.append("&limit=").append(query.limit());
     if (query.type() != null) {

@@ -1,7 +1,7 @@
 package coref.cli;
 
 import coref.model.MentionJson;
-import coref.store.answers.Query;
+import coref.store.answers.NameQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -50,10 +50,10 @@ final class SearchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Ranges.check("--limit", limit, 1, Query.MAX_LIMIT);
+    Ranges.check("--limit", limit, 1, NameQuery.MAX_LIMIT);
     Ranges.check("--filings", filings, 1, Integer.MAX_VALUE);
-    Query query =
-        new Query(
+    NameQuery query =
+        new NameQuery(
             String.join(" ", words), type == null ? null : MentionJson.type(type), attrs, limit);
     Findings findings = Findings.of(service.client(PATIENCE), query, filings);
     if (json) {

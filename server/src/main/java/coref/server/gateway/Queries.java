@@ -8,7 +8,7 @@ import coref.store.Manifest;
 import coref.store.answers.Cursor;
 import coref.store.answers.Entity;
 import coref.store.answers.Page;
-import coref.store.answers.Query;
+import coref.store.answers.NameQuery;
 import coref.store.answers.SnapshotReader;
 import coref.store.answers.SnapshotReader.Conflict;
 import coref.store.answers.SnapshotReader.Hit;
@@ -75,7 +75,7 @@ final class Queries {
   }
 
   CompletableFuture<Reply> search(Request request) {
-    Query query = query(request);
+    NameQuery query = query(request);
     Question<List<Hit>> question = reader -> reader.search(query).thenApply(Optional::of);
     return answer(request, null, query.limit(), question, Queries::writeHits);
   }
@@ -150,7 +150,7 @@ final class Queries {
     return text == null ? null : Cursor.parse(text);
   }
 
-  private static Query query(Request request) {
+  private static NameQuery query(Request request) {
     Map<String, String> attrs = new TreeMap<>();
     request
         .parameters()
@@ -161,11 +161,11 @@ final class Queries {
               }
             });
     String type = request.parameter("type");
-    return new Query(
+    return new NameQuery(
         request.parameter("name"),
         type == null ? null : MentionJson.type(type),
         attrs,
-        request.limit(HITS, Query.MAX_LIMIT));
+        request.limit(HITS, NameQuery.MAX_LIMIT));
   }
 
   private static void writeResolved(Resolved resolved, JsonGenerator json) throws IOException {

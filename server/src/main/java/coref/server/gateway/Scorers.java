@@ -4,7 +4,7 @@ import coref.server.Pool;
 import coref.store.Blobs;
 import coref.store.Manifest;
 import coref.store.answers.Scorer;
-import coref.store.answers.Sums;
+import coref.store.answers.EntitySums;
 import coref.store.epoch.StoredModels;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ final class Scorers implements AutoCloseable {
   private final Queries queries;
   private final Turns turns = new Turns(AT_ONCE, Duration.ofSeconds(4));
   private final Pool pool = Pool.yielding("scorer", Math.min(Pool.CORES, AT_ONCE));
-  private final Sums sums = new Sums(pool::execute);
+  private final EntitySums sums = new EntitySums(pool::execute);
 
   Scorers(Blobs blobs, Queries queries) {
     this.blobs = blobs;

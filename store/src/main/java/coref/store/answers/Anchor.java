@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A word under which names are filed in the {@link Lexicon}. It chooses the shard, so a search asks
+ * A word under which names are filed in the {@link NameIndex}. It chooses the shard, so a search asks
  * one shard for each of its words.
  *
  * <p>A typo harms one end of one word. So under an anchor a name has a <i>place</i> for the first
@@ -140,9 +140,9 @@ record Anchor(String text, int part) {
     return new Anchor(name.majorWords().get(0), part);
   }
 
-  /** The id that the name's {@link Namesakes} have here, if it needs any. */
+  /** The id that the name's {@link NamesakeList} have here, if it needs any. */
   long list(SearchName name, Mention.Type type) {
-    return Namesakes.id(home(name, type), rest(name));
+    return NamesakeList.id(home(name, type), rest(name));
   }
 
   /** Whether the order of a name's words makes a difference to its {@link #places}. */

@@ -11,15 +11,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** Puts questions to the shards of one epoch. */
 record Asker(long epoch, Sharding sharding, Shards shards) {
-  <A> CompletableFuture<A> ask(Question<A> question) {
+  <A> CompletableFuture<A> ask(ShardQuestion<A> question) {
     return askAll(List.of(question)).thenApply(answers -> answers.get(0));
   }
 
   /** One request to each shard concerned, all at once. The answers are in the questions' order. */
   @SuppressWarnings("EnumOrdinal") // Requests are never stored.
-  <A> CompletableFuture<List<A>> askAll(List<? extends Question<A>> questions) {
+  <A> CompletableFuture<List<A>> askAll(List<? extends ShardQuestion<A>> questions) {
     Int2ObjectMap<ByteWriter> requests = new Int2ObjectLinkedOpenHashMap<>();
-    for (Question<A> question : questions) {
+    for (ShardQuestion<A> question : questions) {
       ByteWriter out = requests.computeIfAbsent(shardOf(question), shard -> new ByteWriter());
       question.writeTo(out.varint(question.kind().ordinal()));
     }
@@ -33,14 +33,14 @@ record Asker(long epoch, Sharding sharding, Shards shards) {
         .thenApply(
             done -> {
               List<A> answers = new ArrayList<>(questions.size());
-              for (Question<A> question : questions) {
+              for (ShardQuestion<A> question : questions) {
                 answers.add(question.readAnswer(replies.get(shardOf(question)).join()));
               }
               return answers;
             });
   }
 
-  private int shardOf(Question<?> question) {
+  private int shardOf(ShardQuestion<?> question) {
     return sharding.shardOf(question.key());
   }
 }

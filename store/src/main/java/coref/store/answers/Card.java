@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * What a list of results shows of an entity. It is kept apart from the counts of the {@link
- * Profile}, so that all that most queries read is small enough to stay in memory.
+ * EntityProfile}, so that all that most queries read is small enough to stay in memory.
  *
  * @param tier see {@link Namesake#tier}
  */

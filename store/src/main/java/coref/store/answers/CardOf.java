@@ -6,7 +6,7 @@ import coref.model.ByteWriter;
 import java.util.Optional;
 
 /** An entity, if it has all of the terms. */
-record CardOf(long key, long[] terms) implements Question<Optional<Entity>> {
+record CardOf(long key, long[] terms) implements ShardQuestion<Optional<Entity>> {
   @Override
   public Kind kind() {
     return Kind.CARD_OF;
@@ -23,7 +23,7 @@ record CardOf(long key, long[] terms) implements Question<Optional<Entity>> {
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    if (Profile.hasAll(shard.rows(), key, terms)) {
+    if (EntityProfile.hasAll(shard.rows(), key, terms)) {
       out.bytes(shard.rows().get(Card.TABLE, key));
     } else {
       out.varint(0);

@@ -5,14 +5,14 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.ByteWriter;
-import coref.store.answers.Profile.Name;
+import coref.store.answers.EntityProfile.Name;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 
 /**
  * The directory's second stage: each entity that was touched updates its profile, and tells the
- * lexicon of the names that it gained and lost. Its other names hear only of a new tier and of new
+ * name index of the names that it gained and lost. Its other names hear only of a new tier and of new
  * terms. Tiers are geometric, and an entity with many spellings keeps its terms to itself, so that
  * costs a bounded amount for each mention that changed.
  */
@@ -32,7 +32,7 @@ record Describe(long epoch) implements Stage {
 
   private static void update(
       Shard shard, Mail mail, long entity, List<Contribution> messages, History history) {
-    Profile profile = new Profile(shard, entity);
+    EntityProfile profile = new EntityProfile(shard, entity);
     long oldSize = profile.size();
     int oldTier = profile.tier();
     boolean told = profile.hasFewSpellings();

@@ -6,7 +6,7 @@ import coref.model.ByteWriter;
 
 /** A stretch of the entities on a long list that may have all of the terms. */
 record EntitiesNamed(long key, long from, long[] terms, int most)
-    implements Question<Namesakes.Stretch> {
+    implements ShardQuestion<NamesakeList.Stretch> {
   @Override
   public Kind kind() {
     return Kind.ENTITIES_NAMED;
@@ -23,14 +23,14 @@ record EntitiesNamed(long key, long from, long[] terms, int most)
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    Namesakes list = Namesakes.open(shard.rows(), key);
-    Namesakes.Stretch stretch = list.read(from, terms, most);
+    NamesakeList list = NamesakeList.open(shard.rows(), key);
+    NamesakeList.Stretch stretch = list.read(from, terms, most);
     Namesake.writeAll(stretch.namesakes(), out);
     out.varint(stretch.next());
   }
 
   @Override
-  public Namesakes.Stretch readAnswer(ByteReader in) {
-    return new Namesakes.Stretch(Namesake.readAll(in), in.varint());
+  public NamesakeList.Stretch readAnswer(ByteReader in) {
+    return new NamesakeList.Stretch(Namesake.readAll(in), in.varint());
   }
 }

@@ -6,7 +6,7 @@ import coref.model.ByteWriter;
 import java.util.Arrays;
 
 /** A stretch of the handles on one of a large entity's pages. */
-record HandlesOn(long key, int from, int to) implements Question<long[]> {
+record HandlesOn(long key, int from, int to) implements ShardQuestion<long[]> {
   @Override
   public Kind kind() {
     return Kind.HANDLES_ON;

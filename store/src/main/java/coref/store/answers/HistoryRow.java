@@ -5,7 +5,7 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /** One row of the {@link History}, which is empty if there is none, and whether another follows. */
-record HistoryRow(long key) implements Question<HistoryRow.Answer> {
+record HistoryRow(long key) implements ShardQuestion<HistoryRow.Answer> {
   record Answer(byte[] row, boolean more) {}
 
   @Override

@@ -6,7 +6,7 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /** The entities that the search's key index lists under a key. */
-record HoldersOf(long key) implements Question<Holders> {
+record HoldersOf(long key) implements ShardQuestion<Holders> {
   @Override
   public Kind kind() {
     return Kind.HOLDERS_OF;

@@ -17,7 +17,7 @@ record Index() implements Stage {
         (list, in) -> {
           Namesake namesake = Namesake.readFrom(in);
           byte[] more = in.bytes();
-          Namesakes namesakes = Namesakes.open(shard, list);
+          NamesakeList namesakes = NamesakeList.open(shard, list);
           if (namesakes != null) {
             namesakes.extend(shard, namesake, more);
           }
@@ -31,7 +31,7 @@ record Index() implements Stage {
       List<Posting> same = new ArrayList<>(postings);
       same.removeIf(posting -> !posting.rest().equals(rest));
       postings.removeIf(posting -> posting.rest().equals(rest));
-      Lexicon.file(shard, home, rest, same);
+      NameIndex.file(shard, home, rest, same);
     }
   }
 }

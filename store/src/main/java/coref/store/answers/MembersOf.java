@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** An entity, and where up to {@code limit} of its mentions are, from a position on. */
-record MembersOf(long key, long from, int limit) implements Question<MembersOf.Answer> {
+record MembersOf(long key, long from, int limit) implements ShardQuestion<MembersOf.Answer> {
   /** Without an entity, the id is unknown or leads to {@code successor}. */
   record Answer(Entity entity, long successor, long[] handles, List<HandlesOn> pages) {}
 

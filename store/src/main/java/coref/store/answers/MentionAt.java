@@ -7,7 +7,7 @@ import coref.model.ByteWriter;
 import coref.model.Mention;
 
 /** The mention with a handle that an entity lists, unless it has more bytes than are allowed. */
-record MentionAt(long key, int allowed) implements Question<MentionAt.Answer> {
+record MentionAt(long key, int allowed) implements ShardQuestion<MentionAt.Answer> {
   /** {@code mention} is null if it was too long. */
   record Answer(long handle, int bytes, Mention mention) {}
 

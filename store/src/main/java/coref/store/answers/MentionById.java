@@ -1,5 +1,6 @@
 package coref.store.answers;
 
+import coref.inference.decisions.Tied;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
@@ -7,10 +8,12 @@ import coref.inference.rows.Tables;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.store.answers.SnapshotReader.Resolved;
+import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 
 /** A mention and its entity. */
-record MentionById(String id) implements Question<Optional<Resolved>> {
+record MentionById(String id) implements ShardQuestion<Optional<Resolved>> {
   @Override
   public Kind kind() {
     return Kind.MENTION_BY_ID;
@@ -37,14 +40,17 @@ record MentionById(String id) implements Question<Optional<Resolved>> {
     out.fixed64(assignment == null ? Ids.NONE : assignment.entity());
     if (assignment != null) {
       out.bytes(shard.rows().get(Tables.MENTIONS, handle));
+      out.longs(Tied.now(shard.rows(), handle));
     }
   }
 
   @Override
   public Optional<Resolved> readAnswer(ByteReader in) {
     long entity = in.fixed64();
-    return entity == Ids.NONE
-        ? Optional.empty()
-        : Optional.of(new Resolved(Lookup.mentionOf(in.bytes()), Ids.format(entity)));
+    if (entity == Ids.NONE) {
+      return Optional.empty();
+    }
+    Mention mention = Lookup.mentionOf(in.bytes());
+    return Optional.of(new Resolved(mention, Ids.format(entity), LongList.of(in.longs())));
   }
 }

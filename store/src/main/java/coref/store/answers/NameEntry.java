@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A name in a row of the {@link Lexicon}. At its home it lists its largest entities; in its other
+ * A name in a row of the {@link NameIndex}. At its home it lists its largest entities; in its other
  * places it is a signpost, which lists none.
  *
  * @param rest its words but the {@link Anchor}
  * @param links at its home, the places of its signposts; in a signpost, the place of its home
- * @param isLong whether its entities are all among its {@link Namesakes}, of which these are a copy
+ * @param isLong whether its entities are all among its {@link NamesakeList}, of which these are a copy
  */
 record NameEntry(String rest, int[] links, List<Namesake> largest, boolean isLong) {
   /** The most entities that an entry lists: the usual page of a search. */

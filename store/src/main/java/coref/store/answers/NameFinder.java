@@ -77,7 +77,7 @@ final class NameFinder {
     }
     for (Mention.Type type : question.types()) {
       long home = anchor.home(name, type);
-      NameEntry entry = Lexicon.get(rows, home, anchor.rest(name));
+      NameEntry entry = NameIndex.get(rows, home, anchor.rest(name));
       if (entry != null && !entry.isSignpost()) {
         byName.put(name.key(type), new Found(home, name, SearchName.EXACT, entry));
       }
@@ -85,7 +85,7 @@ final class NameFinder {
   }
 
   private void scan(Anchor.Range range) {
-    Lexicon.scan(
+    NameIndex.scan(
         rows,
         anchor,
         range,
@@ -130,7 +130,7 @@ final class NameFinder {
   private void follow(Found found) {
     if (found.entry.isSignpost()) {
       long home = Anchor.move(found.row, found.entry.links()[0]);
-      found.entry = Lexicon.get(rows, home, found.entry.rest());
+      found.entry = NameIndex.get(rows, home, found.entry.rest());
     }
   }
 

@@ -18,14 +18,14 @@ import java.util.Set;
  */
 record NamesLike(
     Anchor anchor, SearchName name, Set<Mention.Type> types, int limit, boolean narrowed)
-    implements Question<List<NamesLike.Match>> {
+    implements ShardQuestion<List<NamesLike.Match>> {
   /** How many names are searched for the attributes, or for entities that others do not have. */
   static final int MOST_NAMES = 128;
 
   /**
    * A name by its {@link SearchName#key}, how well it matches, and its largest entities.
    *
-   * @param list the id of its sifted {@link Namesakes} if it may have more, or {@link Ids#NONE}
+   * @param list the id of its sifted {@link NamesakeList} if it may have more, or {@link Ids#NONE}
    */
   record Match(long key, int score, List<Namesake> largest, long list) {
     static final Comparator<Match> BEST_FIRST =

@@ -41,10 +41,10 @@ public final class Scorer {
 
   private final Asker asker;
   private final Model model;
-  private final Sums sums;
+  private final EntitySums sums;
   private final Executor executor;
 
-  Scorer(Asker asker, Model model, Sums sums) {
+  Scorer(Asker asker, Model model, EntitySums sums) {
     this.asker = asker;
     this.model = model;
     this.sums = sums;
@@ -52,9 +52,8 @@ public final class Scorer {
   }
 
   public CompletableFuture<Explanation> explain(Resolved resolved) {
-    return asker
-        .ask(new TiesOf(resolved.mention().id()))
-        .thenApplyAsync(ties -> model.summarize(resolved.mention()).tie(ties), executor)
+    long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
+    return CompletableFuture.supplyAsync(() -> model.summarize(resolved.mention()).tie(ties), executor)
         .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));
   }
@@ -107,7 +106,7 @@ public final class Scorer {
   }
 
   /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
-  private static Fit fit(Summary lone, Sums.Sum sum, boolean holdsIt) {
+  private static Fit fit(Summary lone, EntitySums.Sum sum, boolean holdsIt) {
     Map<String, Long> terms;
     Map<String, Long> without;
     Summary entity = sum.summary();

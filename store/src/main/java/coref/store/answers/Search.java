@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.inference.rows.Ids;
 import coref.model.Mention;
 import coref.store.answers.NamesLike.Match;
-import coref.store.answers.Namesakes.Stretch;
+import coref.store.answers.NamesakeList.Stretch;
 import coref.store.answers.SnapshotReader.Hit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * them. Then the homes of the best entities give their cards; namesakes mostly share a home.
  *
  * <p>A long page, or one that is narrowed by attributes, may need more entities of a common name
- * than the lexicon lists. Then it reads on in that name's {@link Namesakes}, and checks the
+ * than the name index lists. Then it reads on in that name's {@link NamesakeList}, and checks the
  * candidates' profiles as it goes, until the page is full or the list ends. So it misses no entity
  * however common the name.
  */
@@ -61,7 +61,7 @@ final class Search {
   // One step runs at a time, and each future orders its step before the next.
   private final Long2ObjectMap<Candidate> candidates = new Long2ObjectLinkedOpenHashMap<>();
 
-  Search(Asker asker, Query query) {
+  Search(Asker asker, NameQuery query) {
     this.asker = asker;
     this.name = SearchName.of(Contribution.shorten(query.name()));
     this.types =
@@ -96,7 +96,7 @@ final class Search {
     for (Match match : matches) {
       if (names.size() < NamesLike.MOST_NAMES && names.add(match.key())) {
         if (match.list() != Ids.NONE) {
-          sources.add(new Source(match.list(), match.score(), Namesakes.START));
+          sources.add(new Source(match.list(), match.score(), NamesakeList.START));
         }
         if (match.list() == Ids.NONE || !narrowed) {
           note(match.largest(), match.score());
@@ -134,7 +134,7 @@ final class Search {
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
       note(stretches.get(i).namesakes(), source.score);
-      if (stretches.get(i).next() != Namesakes.END) {
+      if (stretches.get(i).next() != NamesakeList.END) {
         rest.add(new Source(source.list, source.score, stretches.get(i).next()));
       }
     }

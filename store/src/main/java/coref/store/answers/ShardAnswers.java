@@ -9,7 +9,7 @@ import coref.model.ByteWriter;
 
 /** A shard's side of {@link SnapshotReader}. Each request costs a bounded number of reads. */
 public final class ShardAnswers {
-  private static final Question.Kind[] KINDS = Question.Kind.values();
+  private static final ShardQuestion.Kind[] KINDS = ShardQuestion.Kind.values();
 
   private ShardAnswers() {}
 

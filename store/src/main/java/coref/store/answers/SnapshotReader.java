@@ -22,8 +22,8 @@ public final class SnapshotReader {
   /** The most items on a page. */
   public static final int MAX_LIMIT = 1000;
 
-  /** A mention and the id of its entity. */
-  public record Resolved(Mention mention, String entity) {}
+  /** A mention, the id of its entity, and what analysts' decisions add to its summary. */
+  public record Resolved(Mention mention, String entity, List<Long> ties) {}
 
   /** An entity, under its present id, and a page of its mentions. */
   public record Listing(Entity entity, Page<Mention> mentions) {}
@@ -66,7 +66,7 @@ public final class SnapshotReader {
   }
 
   /** The best entities first. */
-  public CompletableFuture<List<Hit>> search(Query query) {
+  public CompletableFuture<List<Hit>> search(NameQuery query) {
     return new Search(asker, query).run();
   }
 
@@ -77,7 +77,7 @@ public final class SnapshotReader {
   }
 
   /** With this snapshot's model. */
-  public Scorer scorer(Model model, Sums sums) {
+  public Scorer scorer(Model model, EntitySums sums) {
     return new Scorer(asker, model, sums);
   }
 

@@ -7,7 +7,7 @@ import coref.model.ByteWriter;
 import java.util.Optional;
 
 /** An entity that is not retired, with its summary unless that has more bytes than are allowed. */
-record SumOf(long key, int allowed) implements Question<Optional<SumOf.Answer>> {
+record SumOf(long key, int allowed) implements ShardQuestion<Optional<SumOf.Answer>> {
   /** {@code head} is as little of the entity's row as gives its summary, or empty if too long. */
   record Answer(Entity entity, byte[] head) {}
 

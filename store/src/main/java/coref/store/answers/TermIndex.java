@@ -1,7 +1,7 @@
 package coref.store.answers;
 
-import static coref.store.answers.Namesakes.END;
-import static coref.store.answers.Namesakes.ENTITY_BITS;
+import static coref.store.answers.NamesakeList.END;
+import static coref.store.answers.NamesakeList.ENTITY_BITS;
 
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
- * The digests of a very long list of {@link Namesakes}, the other way round: for each term, where
+ * The digests of a very long list of {@link NamesakeList}, the other way round: for each term, where
  * on the list to look. It is made from the list alone, so no entity needs to know of it.
  *
  * <p>A key is the term's code and then a <i>pointer</i>: a position in which four tiers count as

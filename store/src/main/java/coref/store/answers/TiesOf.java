@@ -6,7 +6,7 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /** The ties that a mention's summary carries. */
-record TiesOf(String id) implements Question<long[]> {
+record TiesOf(String id) implements ShardQuestion<long[]> {
   @Override
   public Kind kind() {
     return Kind.TIES_OF;

@@ -105,12 +105,12 @@ class DirectoryTest {
           Mention one = mentions.get(members.get(0).id());
           assertThat(
                   reader
-                      .search(new Query(one.name(), one.type(), one.attrs(), Query.MAX_LIMIT))
+                      .search(new NameQuery(one.name(), one.type(), one.attrs(), NameQuery.MAX_LIMIT))
                       .join())
               .allMatch(hit -> entities.containsKey(hit.entity().id()))
               .matches(
                   hits ->
-                      hits.size() == Query.MAX_LIMIT
+                      hits.size() == NameQuery.MAX_LIMIT
                           || hits.stream().anyMatch(hit -> hit.entity().id().equals(id)));
         });
     everyId.addAll(entities.keySet());

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class MultisetTest {
-  private static final Table TABLE = Profile.TABLE;
+  private static final Table TABLE = EntityProfile.TABLE;
   private static final long KEY = 42;
 
   @Test

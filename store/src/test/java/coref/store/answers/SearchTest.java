@@ -68,7 +68,7 @@ class SearchTest {
   void findsANameHoweverItIsWritten(String stored, String asked, boolean exact) {
     add(1, stored, Map.of());
     add(2, "Somebody Else", Map.of());
-    List<Hit> hits = corpus.publish().search(new Query(asked, null, Map.of(), 10)).join();
+    List<Hit> hits = corpus.publish().search(new NameQuery(asked, null, Map.of(), 10)).join();
     assertThat(hits).extracting(hit -> hit.entity().name()).containsExactly(stored);
     assertThat(hits.get(0).score() == SearchName.EXACT).isEqualTo(exact);
   }
@@ -137,8 +137,8 @@ class SearchTest {
       corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
     }
     corpus.publish();
-    assertThat(corpus.rowLengths(Namesakes.LISTS)).hasSize(2);
-    assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
+    assertThat(corpus.rowLengths(NamesakeList.LISTS)).hasSize(2);
+    assertThat(corpus.rowLengths(NameIndex.TABLE)).hasSize(4);
   }
 
   @Test
@@ -181,7 +181,7 @@ class SearchTest {
     assertThat(
             corpus
                 .publish()
-                .search(new Query("M Okafor", null, Map.of(), 1))
+                .search(new NameQuery("M Okafor", null, Map.of(), 1))
                 .join()
                 .get(0)
                 .entity())
@@ -206,7 +206,7 @@ class SearchTest {
     }
     repeat(4, 777, "Wei Wang");
     SnapshotReader reader = corpus.publish();
-    for (Table table : List.of(Profile.TABLE, Namesakes.TABLE, Lexicon.TABLE, Multiset.BRANCHES)) {
+    for (Table table : List.of(EntityProfile.TABLE, NamesakeList.TABLE, NameIndex.TABLE, Multiset.BRANCHES)) {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
@@ -227,7 +227,7 @@ class SearchTest {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     Random random = new Random(seed);
-    for (int entities : new int[] {5, 300, 3 * Namesakes.INVERTED_FROM, 4000, 40}) {
+    for (int entities : new int[] {5, 300, 3 * NamesakeList.INVERTED_FROM, 4000, 40}) {
       for (int i = 0; i < entities; i++) {
         // Entity 0 outgrows its digest, and entity 1 has too many spellings for one.
         int entity = i % 3 == 0 ? random.nextInt(2) : random.nextInt(entities);
@@ -244,7 +244,7 @@ class SearchTest {
       corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(0));
     }
     corpus.publish();
-    for (Table table : List.of(Namesakes.TABLE, Namesakes.LISTS, TermIndex.TABLE)) {
+    for (Table table : List.of(NamesakeList.TABLE, NamesakeList.LISTS, TermIndex.TABLE)) {
       assertThat(corpus.rowLengths(table)).isEmpty();
     }
   }
@@ -263,8 +263,8 @@ class SearchTest {
               expected.removeIf(
                   id ->
                       entities.get(id).stream().noneMatch(m -> m.attrs().get(key).equals(value))));
-      int limit = random.nextBoolean() ? 10 : Query.MAX_LIMIT;
-      assertThat(reader.search(new Query("Wang Wei", PERSON, attrs, limit)).join())
+      int limit = random.nextBoolean() ? 10 : NameQuery.MAX_LIMIT;
+      assertThat(reader.search(new NameQuery("Wang Wei", PERSON, attrs, limit)).join())
           .as("%s", attrs)
           .extracting(hit -> Ids.parse(hit.entity().id()))
           .hasSize(Math.min(limit, expected.size()))
@@ -302,7 +302,7 @@ class SearchTest {
       SnapshotReader reader = large.publish();
       for (int shard = 0; shard < large.workers.sharding().shards(); shard++) {
         List<Long> keys = new ArrayList<>();
-        large.workers.rows(shard).scan(Lexicon.TABLE, (key, row) -> keys.add(key));
+        large.workers.rows(shard).scan(NameIndex.TABLE, (key, row) -> keys.add(key));
         assertThat(keys).as("of the 100 rows of the word").hasSizeLessThan(50);
       }
       for (int i = 16; i < 800; i += 16) {
@@ -336,7 +336,7 @@ class SearchTest {
 
   private static List<Long> ids(
       SnapshotReader reader, String name, Mention.Type type, Map<String, String> attrs) {
-    return reader.search(new Query(name, type, attrs, 10)).join().stream()
+    return reader.search(new NameQuery(name, type, attrs, 10)).join().stream()
         .map(hit -> Ids.parse(hit.entity().id()))
         .toList();
   }

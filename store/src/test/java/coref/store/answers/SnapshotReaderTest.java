@@ -56,19 +56,19 @@ class SnapshotReaderTest {
       }
       SnapshotReader reader = corpus.publish();
       Map<Long, List<Mention>> expected = corpus.entities();
-      assertThat(corpus.rowLengths(Profile.TABLE)).hasSameSizeAs(expected.keySet());
+      assertThat(corpus.rowLengths(EntityProfile.TABLE)).hasSameSizeAs(expected.keySet());
       expected.forEach((id, members) -> checkEntity(reader, id, members, 1 + random.nextInt(60)));
       for (String name : NAMES) {
         checkSearch(
-            reader, expected, new Query(name, type(random), Map.of(), 1 + random.nextInt(20)));
+            reader, expected, new NameQuery(name, type(random), Map.of(), 1 + random.nextInt(20)));
         checkSearch(
             reader,
             expected,
-            new Query(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100));
+            new NameQuery(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100));
         checkSearch(
             reader,
             expected,
-            new Query(name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100));
+            new NameQuery(name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100));
       }
     }
   }
@@ -136,11 +136,11 @@ class SnapshotReaderTest {
         .forEach(
             (key, value) -> assertThat(members).anyMatch(m -> value.equals(m.attrs().get(key))));
     assertThat(reader.mention(members.get(0).id()).join())
-        .contains(new Resolved(members.get(0), entity.id()));
+        .contains(new Resolved(members.get(0), entity.id(), List.of()));
   }
 
   private static void checkSearch(
-      SnapshotReader reader, Map<Long, List<Mention>> entities, Query query) {
+      SnapshotReader reader, Map<Long, List<Mention>> entities, NameQuery query) {
     Map<String, Integer> scores = new HashMap<>();
     entities.forEach(
         (id, members) -> {
@@ -176,7 +176,7 @@ class SnapshotReaderTest {
     corpus.put(person("a", "Ivan Petrov"), entity(1));
     corpus.publish();
     assertThat(corpus.rowLengths(Card.TABLE)).hasSize(1);
-    assertThat(corpus.rowLengths(Lexicon.TABLE)).hasSize(4);
+    assertThat(corpus.rowLengths(NameIndex.TABLE)).hasSize(4);
   }
 
   @Test

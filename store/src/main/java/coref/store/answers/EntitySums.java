@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  * distinct values, so the long ones are fetched one at a time, and the last few are kept: a giant
  * costs its size once an epoch, and after that a question costs only its own mention. Thread-safe.
  */
-public final class Sums {
+public final class EntitySums {
   private static final int LONG_BYTES = 128 << 10;
   private static final long KEPT_BYTES = 16 << 20;
   private static final int PATIENCE_SECONDS = 10;
@@ -35,7 +35,7 @@ public final class Sums {
   private CompletableFuture<?> fetching = completedFuture(null);
 
   /** The executor does all the work that needs the model. */
-  public Sums(Executor executor) {
+  public EntitySums(Executor executor) {
     this.executor = executor;
   }
 

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * <p>Under the name's first anchor the list is <i>sifted</i>: its entities carry a {@link Digest}.
  * A very long one is also <i>inverted</i>, in a {@link TermIndex}.
  */
-final class Namesakes {
+final class NamesakeList {
   static final Table TABLE = new Table(34, "namesakes", Table.Kind.GROUPED);
 
   /** A list's id to its length and kind. */
@@ -55,7 +55,7 @@ final class Namesakes {
   private long length;
   private int kind;
 
-  private Namesakes(Rows rows, long id, long header) {
+  private NamesakeList(Rows rows, long id, long header) {
     this.rows = rows;
     this.id = id;
     this.index = new TermIndex(id);
@@ -70,13 +70,13 @@ final class Namesakes {
   }
 
   /** The list, or null if the name has never needed one. */
-  static Namesakes open(Rows rows, long id) {
+  static NamesakeList open(Rows rows, long id) {
     byte[] row = rows.get(LISTS, id);
-    return row == null ? null : new Namesakes(rows, id, new ByteReader(row).varint());
+    return row == null ? null : new NamesakeList(rows, id, new ByteReader(row).varint());
   }
 
-  static Namesakes create(Rows rows, long id, boolean sifted) {
-    return new Namesakes(rows, id, sifted ? SIFTED : PLAIN);
+  static NamesakeList create(Rows rows, long id, boolean sifted) {
+    return new NamesakeList(rows, id, sifted ? SIFTED : PLAIN);
   }
 
   /** From or to tier 0 if it joins or leaves. One that joins brings its digest. */

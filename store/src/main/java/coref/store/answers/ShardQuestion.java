@@ -11,7 +11,7 @@ import java.util.function.Function;
  *
  * @param <A> the answer, as the gateway sees it
  */
-interface Question<A> {
+interface ShardQuestion<A> {
   /** The kinds, in the order of their numbers on the wire. */
   enum Kind {
     MENTION_BY_ID(MentionById::readFrom),
@@ -25,14 +25,13 @@ interface Question<A> {
     LINES_OF(LinesOf::readFrom),
     VERDICTS_FROM(VerdictsFrom::readFrom),
     HISTORY_ROW(HistoryRow::readFrom),
-    TIES_OF(TiesOf::readFrom),
     HOLDERS_OF(HoldersOf::readFrom),
     SUM_OF(SumOf::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
-    final Function<ByteReader, Question<?>> reader;
+    final Function<ByteReader, ShardQuestion<?>> reader;
 
-    Kind(Function<ByteReader, Question<?>> reader) {
+    Kind(Function<ByteReader, ShardQuestion<?>> reader) {
       this.reader = reader;
     }
   }

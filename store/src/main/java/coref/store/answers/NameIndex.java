@@ -20,8 +20,8 @@ import java.util.Set;
  *
  * <p>A row is the {@link NameEntry}s with one key: nearly always one.
  */
-final class Lexicon {
-  static final Table TABLE = new Table(35, "lexicon", Table.Kind.GROUPED);
+final class NameIndex {
+  static final Table TABLE = new Table(35, "names", Table.Kind.GROUPED);
 
   /** The most rows that one scan reads. Past it, near misses of a very common name go unseen. */
   private static final int SCAN_ROWS = 2048;
@@ -33,7 +33,7 @@ final class Lexicon {
     void visit(long key, NameEntry entry);
   }
 
-  private Lexicon() {}
+  private NameIndex() {}
 
   /** The entry, or null. */
   static NameEntry get(Rows rows, long key, String rest) {
@@ -124,16 +124,16 @@ final class Lexicon {
     private final Shard shard;
     private final long id;
     private final List<Namesake> largest;
-    private Namesakes all;
+    private NamesakeList all;
 
     /** Whether one of the largest has left or shrunk, so that another may have its place. */
     private boolean stale;
 
     Roll(Shard shard, long home, String rest, NameEntry old) {
       this.shard = shard;
-      this.id = Namesakes.id(home, rest);
+      this.id = NamesakeList.id(home, rest);
       this.largest = old == null ? new ArrayList<>(1) : old.largest();
-      this.all = old != null && old.isLong() ? Namesakes.open(shard, id) : null;
+      this.all = old != null && old.isLong() ? NamesakeList.open(shard, id) : null;
     }
 
     boolean isLong() {
@@ -147,12 +147,12 @@ final class Lexicon {
       Namesake before = new Namesake(posting.entity(), posting.from());
       Namesake now = new Namesake(posting.entity(), posting.to());
       if (all == null && before.tier() == 0 && largest.size() == NameEntry.LISTED) {
-        all = Namesakes.create(shard, id, posting.sifted());
+        all = NamesakeList.create(shard, id, posting.sifted());
         largest.forEach(first -> all.move(shard, first.entity(), 0, first.tier(), Digest.NONE));
       }
       boolean listed = largest.remove(before);
       if (all == null && before.tier() != 0 && !listed) {
-        throw Namesakes.lacks(id, before);
+        throw NamesakeList.lacks(id, before);
       }
       if (all != null) {
         all.move(shard, posting.entity(), posting.from(), posting.to(), posting.digest());
@@ -183,7 +183,7 @@ final class Lexicon {
       if (!stale) {
         return largest;
       }
-      return all.read(Namesakes.START, Terms.NONE, NameEntry.LISTED).namesakes().stream()
+      return all.read(NamesakeList.START, Terms.NONE, NameEntry.LISTED).namesakes().stream()
           .sorted(Namesake.LARGEST_FIRST)
           .limit(NameEntry.LISTED)
           .toList();

@@ -10,13 +10,13 @@ import java.util.Map;
  * @param type the only type wanted, or null
  * @param attrs for each of these, some mention of the entity has to have that value
  */
-public record Query(String name, Mention.Type type, Map<String, String> attrs, int limit) {
+public record NameQuery(String name, Mention.Type type, Map<String, String> attrs, int limit) {
   public static final int MAX_LIMIT = 100;
 
   private static final int MAX_VALUES = 32;
 
   /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
-  public Query {
+  public NameQuery {
     if (name == null || name.isBlank()) {
       throw new BadInputException("\"name\" is missing; give the name to search for");
     }

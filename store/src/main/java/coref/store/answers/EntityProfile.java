@@ -25,7 +25,7 @@ import java.util.List;
  * <p>It is a {@link Card} and one {@link Multiset}: the terms, and then the spellings, of which
  * those of one name are neighbours.
  */
-final class Profile {
+final class EntityProfile {
   static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
 
   private static final int FEW_SPELLINGS = 64;
@@ -39,7 +39,7 @@ final class Profile {
     final Mention.Type type;
     final boolean wasHeld;
 
-    /** The orders of its words that the lexicon may not know yet. */
+    /** The orders of its words that the name index may not know yet. */
     final List<SearchName> newOrders = new ArrayList<>(0);
 
     boolean isHeld = true;
@@ -62,7 +62,7 @@ final class Profile {
   private int tier;
   private boolean anyLeft;
 
-  Profile(Rows rows, long entity) {
+  EntityProfile(Rows rows, long entity) {
     this.entity = entity;
     this.multiset = new Multiset(rows, TABLE, entity);
     this.old = multiset.isEmpty() ? null : Card.of(rows, entity);
