@@ -75,8 +75,10 @@ final class NamesakeList {
     return row == null ? null : new NamesakeList(rows, id, new ByteReader(row).varint());
   }
 
+  /** Should two names ever have one id, they share the list. */
   static NamesakeList create(Rows rows, long id, boolean sifted) {
-    return new NamesakeList(rows, id, sifted ? SIFTED : PLAIN);
+    NamesakeList shared = open(rows, id);
+    return shared == null ? new NamesakeList(rows, id, sifted ? SIFTED : PLAIN) : shared;
   }
 
   /** From or to tier 0 if it joins or leaves. One that joins brings its digest. */
@@ -86,7 +88,11 @@ final class NamesakeList {
     long now = position(new Namesake(entity, to));
     if (from != 0) {
       List<Item> items = items(before);
-      digest = items.remove(indexOf(new Namesake(entity, from), items)).digest;
+      int at = indexOf(entity, items);
+      if (at < 0) {
+        throw lacks(id, new Namesake(entity, from));
+      }
+      digest = items.remove(at).digest;
       put(shard, before, items);
       length--;
     }
@@ -105,12 +111,12 @@ final class NamesakeList {
     }
   }
 
-  /** Adds to an entity's digest. */
+  /** Adds to an entity's digest, if it is on the list and has one. */
   void extend(Shard shard, Namesake namesake, byte[] more) {
     long position = position(namesake);
     List<Item> items = items(position);
-    int at = indexOf(namesake, items);
-    byte[] digest = items.get(at).digest;
+    int at = indexOf(namesake.entity(), items);
+    byte[] digest = at < 0 ? Digest.NONE : items.get(at).digest;
     if (digest.length == 0) {
       return;
     }
@@ -199,13 +205,13 @@ final class NamesakeList {
     }
   }
 
-  private int indexOf(Namesake namesake, List<Item> items) {
+  private int indexOf(long entity, List<Item> items) {
     for (int i = 0; i < items.size(); i++) {
-      if (items.get(i).list == (int) id && items.get(i).entity == namesake.entity()) {
+      if (items.get(i).list == (int) id && items.get(i).entity == entity) {
         return i;
       }
     }
-    throw lacks(id, namesake);
+    return -1;
   }
 
   static IllegalStateException lacks(long id, Namesake namesake) {
