@@ -51,7 +51,7 @@ record Anchor(String text, int part) {
   /** Where a name is filed, whatever the order of its words. The first is likely the rarest. */
   static List<Anchor> of(SearchName name, Sharding sharding) {
     List<String> words = longest(name, FILED_WORDS);
-    int part = (int) ((name.key(Mention.Type.PERSON) >>> Integer.SIZE) % parts(sharding));
+    int part = partOf(name, sharding);
     List<Anchor> anchors = new ArrayList<>(words.size());
     words.forEach(word -> add(word, part, anchors));
     if (words.size() == 1) {
@@ -74,6 +74,10 @@ record Anchor(String text, int part) {
       }
     }
     return anchors;
+  }
+
+  static int partOf(SearchName name, Sharding sharding) {
+    return (int) ((name.key(Mention.Type.PERSON) >>> Integer.SIZE) % parts(sharding));
   }
 
   private static int parts(Sharding sharding) {

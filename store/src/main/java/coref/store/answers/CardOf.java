@@ -5,8 +5,8 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import java.util.Optional;
 
-/** An entity, if it has all of the terms. */
-record CardOf(long key, long[] terms) implements ShardQuestion<Optional<Entity>> {
+/** An entity's card, if it has all of the terms. */
+record CardOf(long key, long[] terms) implements ShardQuestion<Optional<Card>> {
   @Override
   public Kind kind() {
     return Kind.CARD_OF;
@@ -31,7 +31,7 @@ record CardOf(long key, long[] terms) implements ShardQuestion<Optional<Entity>>
   }
 
   @Override
-  public Optional<Entity> readAnswer(ByteReader in) {
-    return in.count() == 0 ? Optional.empty() : Optional.of(Card.readFrom(in).describe(key));
+  public Optional<Card> readAnswer(ByteReader in) {
+    return in.count() == 0 ? Optional.empty() : Optional.of(Card.readFrom(in));
   }
 }

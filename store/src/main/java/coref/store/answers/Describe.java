@@ -37,7 +37,7 @@ record Describe(long epoch) implements Stage {
     int oldTier = profile.tier();
     boolean told = profile.hasFewSpellings();
     messages.forEach(profile::add);
-    profile.save(shard);
+    CardCopies.send(mail, shard.sharding(), entity, profile.oldCard(), profile.save(shard));
     history.note(entity, oldSize, profile.size());
 
     boolean tells = profile.hasFewSpellings();

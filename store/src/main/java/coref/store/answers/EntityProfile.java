@@ -66,7 +66,7 @@ final class EntityProfile {
     this.entity = entity;
     this.multiset = new Multiset(rows, TABLE, entity);
     this.old = multiset.isEmpty() ? null : Card.of(rows, entity);
-    this.highlights = old == null ? new ArrayList<>() : old.highlights();
+    this.highlights = new ArrayList<>(old == null ? List.of() : old.highlights());
     this.size = old == null ? 0 : old.size();
     this.tier = old == null ? 0 : old.tier();
   }
@@ -79,6 +79,11 @@ final class EntityProfile {
       }
     }
     return true;
+  }
+
+  /** As the epoch found it, or null. */
+  Card oldCard() {
+    return old;
   }
 
   long size() {
@@ -185,20 +190,22 @@ final class EntityProfile {
     return held;
   }
 
-  /** Settles what is shown, and writes what changed. */
-  void save(Shard shard) {
+  /** Settles what is shown, and writes what changed. Returns the card, or null if it is gone. */
+  Card save(Shard shard) {
     tier = Namesake.tier(size, tier);
     multiset.save(shard);
     if (size == 0) {
       shard.delete(Card.TABLE, entity);
-      return;
+      return null;
     }
     if (anyLeft) {
       highlights.removeIf(highlight -> multiset.count(highlight.term()) == 0);
     }
     highlights.sort(Highlight.ORDER);
     List<Highlight> shown = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
-    shard.put(Card.TABLE, entity, new Card(size, tier, mostUsed(), shown).toRow());
+    Card card = new Card(size, tier, mostUsed(), shown);
+    shard.put(Card.TABLE, entity, card.toRow());
+    return card;
   }
 
   private LongList spellingItems() {

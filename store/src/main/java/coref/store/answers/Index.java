@@ -12,6 +12,7 @@ record Index() implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     mail.byKey(Describe.POSTINGS, Posting::readFrom, (home, all) -> file(shard, home, all));
+    CardCopies.file(shard, mail);
     mail.each(
         Describe.NEW_TERMS,
         (list, in) -> {

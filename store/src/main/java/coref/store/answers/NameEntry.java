@@ -10,15 +10,17 @@ import java.util.List;
  * places it is a signpost, which lists none.
  *
  * @param rest its words but the {@link Anchor}
- * @param links at its home, the places of its signposts; in a signpost, the place of its home
+ * @param signposts the places in which it has them
  * @param isLong whether its entities are all among its {@link NamesakeList}, of which these are a copy
  */
-record NameEntry(String rest, int[] links, List<Namesake> largest, boolean isLong) {
+record NameEntry(String rest, int[] signposts, List<Namesake> largest, boolean isLong) {
   /** The most entities that an entry lists: the usual page of a search. */
   static final int LISTED = 10;
 
-  static NameEntry signpost(String rest, int home) {
-    return new NameEntry(rest, new int[] {home}, List.of(), false);
+  private static final int[] NO_PLACES = {};
+
+  static NameEntry signpost(String rest) {
+    return new NameEntry(rest, NO_PLACES, List.of(), false);
   }
 
   boolean isSignpost() {
@@ -26,8 +28,8 @@ record NameEntry(String rest, int[] links, List<Namesake> largest, boolean isLon
   }
 
   void writeTo(ByteWriter out) {
-    out.string(rest).varint(links.length << 5 | largest.size() << 1 | (isLong ? 1 : 0));
-    for (int link : links) {
+    out.string(rest).varint(signposts.length << 5 | largest.size() << 1 | (isLong ? 1 : 0));
+    for (int link : signposts) {
       out.fixed(link, Short.BYTES);
     }
     largest.forEach(namesake -> namesake.writeTo(out));
@@ -36,15 +38,15 @@ record NameEntry(String rest, int[] links, List<Namesake> largest, boolean isLon
   static NameEntry readFrom(ByteReader in) {
     String rest = in.string();
     int counts = in.count();
-    int[] links = new int[counts >>> 5];
-    for (int i = 0; i < links.length; i++) {
-      links[i] = in.fixed16();
+    int[] signposts = new int[counts >>> 5];
+    for (int i = 0; i < signposts.length; i++) {
+      signposts[i] = in.fixed16();
     }
     int listed = counts >>> 1 & 15;
     List<Namesake> largest = listed == 0 ? List.of() : new ArrayList<>(listed);
     for (int i = 0; i < listed; i++) {
       largest.add(Namesake.readFrom(in));
     }
-    return new NameEntry(rest, links, largest, (counts & 1) == 1);
+    return new NameEntry(rest, signposts, largest, (counts & 1) == 1);
   }
 }

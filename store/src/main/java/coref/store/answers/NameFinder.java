@@ -18,19 +18,19 @@ import java.util.Set;
  * whole words, then for the rest, and stops as soon as nothing that is left could get on the page.
  */
 final class NameFinder {
-  /** A matching entry, which is a signpost until it is needed, and the key of its row. */
+  /** A matching entry, which is a signpost until it is needed. */
   private static final class Found {
     static final Comparator<Found> BEST_FIRST =
         Comparator.comparingInt((Found found) -> -found.score)
             .thenComparingInt(found -> -found.tier());
 
-    final long row;
+    final Mention.Type type;
     final SearchName name;
     final int score;
     NameEntry entry;
 
-    Found(long row, SearchName name, int score, NameEntry entry) {
-      this.row = row;
+    Found(Mention.Type type, SearchName name, int score, NameEntry entry) {
+      this.type = type;
       this.name = name;
       this.score = score;
       this.entry = entry;
@@ -79,7 +79,7 @@ final class NameFinder {
       long home = anchor.home(name, type);
       NameEntry entry = NameIndex.get(rows, home, anchor.rest(name));
       if (entry != null && !entry.isSignpost()) {
-        byName.put(name.key(type), new Found(home, name, SearchName.EXACT, entry));
+        byName.put(name.key(type), new Found(type, name, SearchName.EXACT, entry));
       }
     }
   }
@@ -97,7 +97,7 @@ final class NameFinder {
             long key = other.key(TypeBit.in(row));
             Found known = byName.get(key);
             if (Anchor.isKeyOf(row, key) && (known == null || known.entry.isSignpost())) {
-              byName.put(key, new Found(row, other, score, entry));
+              byName.put(key, new Found(TypeBit.in(row), other, score, entry));
             }
           }
         });
@@ -116,7 +116,9 @@ final class NameFinder {
           || (enough && (found.score < enoughAt || equals >= question.limit()))) {
         break;
       }
-      follow(found);
+      if (!follow(found)) {
+        continue;
+      }
       equals = best.isEmpty() || best.get(best.size() - 1).score > found.score ? 1 : equals + 1;
       best.add(found);
       found.entry.largest().forEach(namesake -> entities.add(namesake.entity()));
@@ -127,18 +129,19 @@ final class NameFinder {
     return best;
   }
 
-  private void follow(Found found) {
+  /** False if it was the signpost of another anchor, with the same bits all through. */
+  private boolean follow(Found found) {
     if (found.entry.isSignpost()) {
-      long home = Anchor.move(found.row, found.entry.links()[0]);
-      found.entry = NameIndex.get(rows, home, found.entry.rest());
+      NameEntry home = NameIndex.get(rows, anchor.home(found.name, found.type), found.entry.rest());
+      found.entry = home == null ? found.entry : home;
     }
+    return !found.entry.isSignpost();
   }
 
   private Match match(Found found) {
-    Mention.Type type = TypeBit.in(found.row);
     List<Namesake> largest = found.entry.largest();
     boolean more = found.entry.isLong() && largest.size() == NameEntry.LISTED;
-    long list = more ? anchor.first(found.name).list(found.name, type) : Ids.NONE;
-    return new Match(found.name.key(type), found.score, largest, list);
+    long list = more ? anchor.first(found.name).list(found.name, found.type) : Ids.NONE;
+    return new Match(found.name.key(found.type), found.score, largest, list);
   }
 }

@@ -64,24 +64,24 @@ final class NameIndex {
     byte[] row = shard.get(TABLE, home);
     NameEntry old = find(row, rest);
     Roll roll = new Roll(shard, home, rest, old);
-    IntSet links = new IntArraySet(old == null ? new int[0] : old.links());
+    IntSet signposts = new IntArraySet(old == null ? new int[0] : old.signposts());
     for (Posting posting : postings) {
       roll.apply(posting);
       for (int place : posting.places()) {
-        if (links.add(place)) {
+        if (signposts.add(place)) {
           put(
               shard,
               Anchor.move(home, place),
               rest,
-              NameEntry.signpost(rest, Anchor.placeOf(home)));
+              NameEntry.signpost(rest));
         }
       }
     }
     List<Namesake> largest = roll.close();
     if (largest.isEmpty()) {
-      links.forEach((int place) -> put(shard, Anchor.move(home, place), rest, null));
+      signposts.forEach((int place) -> put(shard, Anchor.move(home, place), rest, null));
     }
-    NameEntry entry = new NameEntry(rest, links.toIntArray(), largest, roll.isLong());
+    NameEntry entry = new NameEntry(rest, signposts.toIntArray(), largest, roll.isLong());
     replace(shard, home, row, rest, largest.isEmpty() ? null : entry);
   }
 

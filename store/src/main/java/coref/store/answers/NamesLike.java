@@ -8,7 +8,9 @@ import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,7 +20,7 @@ import java.util.Set;
  */
 record NamesLike(
     Anchor anchor, SearchName name, Set<Mention.Type> types, int limit, boolean narrowed)
-    implements ShardQuestion<List<NamesLike.Match>> {
+    implements ShardQuestion<NamesLike.Answer> {
   /** How many names are searched for the attributes, or for entities that others do not have. */
   static final int MOST_NAMES = 128;
 
@@ -33,6 +35,9 @@ record NamesLike(
             .thenComparingInt(match -> -match.largest.get(0).tier())
             .thenComparingLong(Match::key);
   }
+
+  /** With the cards of those of the best entities that have a copy here, by their ids. */
+  record Answer(List<Match> matches, Map<Long, Card> cards) {}
 
   @Override
   public Kind kind() {
@@ -69,10 +74,19 @@ record NamesLike(
       out.fixed64(match.key).varint(match.score).signed(match.list);
       Namesake.writeAll(match.largest, out);
     }
+    Candidates candidates = new Candidates();
+    matches.forEach(match -> candidates.note(match.largest, match.score));
+    for (long entity : candidates.best(narrowed ? 0 : limit)) {
+      byte[] card = CardCopies.get(shard.rows(), anchor, entity);
+      if (card != null) {
+        out.bytes(card).key(entity);
+      }
+    }
+    out.varint(0);
   }
 
   @Override
-  public List<Match> readAnswer(ByteReader in) {
+  public Answer readAnswer(ByteReader in) {
     List<Match> matches = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       long key = in.fixed64();
@@ -80,6 +94,11 @@ record NamesLike(
       long list = in.signed();
       matches.add(new Match(key, score, Namesake.readAll(in), list));
     }
-    return matches;
+    Map<Long, Card> cards = new HashMap<>();
+    while (in.count() > 0) {
+      Card card = Card.readFrom(in);
+      cards.put(in.key(), card);
+    }
+    return new Answer(matches, cards);
   }
 }

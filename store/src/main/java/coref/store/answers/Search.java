@@ -7,20 +7,21 @@ import coref.model.Mention;
 import coref.store.answers.NamesLike.Match;
 import coref.store.answers.NamesakeList.Stretch;
 import coref.store.answers.SnapshotReader.Hit;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One search, in two steps. The shard of each of its words says which names are like it and who has
- * them. Then the homes of the best entities give their cards; namesakes mostly share a home.
+ * One search. The shard of each of its words says which names are like it and who has them, and
+ * adds the {@link CardCopies} that it has. Most searches end there; otherwise the homes of the best
+ * entities give the cards that are missing.
  *
  * <p>A long page, or one that is narrowed by attributes, may need more entities of a common name
  * than the name index lists. Then it reads on in that name's {@link NamesakeList}, and checks the
@@ -36,21 +37,6 @@ final class Search {
   /** The long list of a name that matches so well, from a position on. */
   private record Source(long list, int score, long from) {}
 
-  /** An entity with a matching name. {@code card} is null until it has been fetched. */
-  private static final class Candidate {
-    static final Comparator<Candidate> BEST_FIRST =
-        Comparator.comparingInt((Candidate candidate) -> -candidate.score)
-            .thenComparing(candidate -> candidate.namesake, Namesake.LARGEST_FIRST);
-
-    final Namesake namesake;
-    int score;
-    Entity card;
-
-    Candidate(Namesake namesake) {
-      this.namesake = namesake;
-    }
-  }
-
   private final Asker asker;
   private final SearchName name;
   private final Set<Mention.Type> types;
@@ -59,7 +45,8 @@ final class Search {
   private final int limit;
 
   // One step runs at a time, and each future orders its step before the next.
-  private final Long2ObjectMap<Candidate> candidates = new Long2ObjectLinkedOpenHashMap<>();
+  private final Candidates candidates = new Candidates();
+  private final Map<Long, Card> cards = new HashMap<>();
 
   Search(Asker asker, NameQuery query) {
     this.asker = asker;
@@ -78,18 +65,21 @@ final class Search {
     return asker
         .askAll(questions)
         .thenCompose(this::begin)
-        .thenCompose(done -> describe(best()))
+        .thenCompose(done -> fetchCards(candidates.best(limit)))
         .thenApply(
-            done ->
-                best().stream()
-                    .map(found -> new Hit(found.card, found.score))
-                    .sorted(BEST_FIRST)
-                    .toList());
+            done -> candidates.best(limit).stream().map(this::hit).sorted(BEST_FIRST).toList());
   }
 
-  private CompletableFuture<Void> begin(List<List<Match>> answers) {
+  private Hit hit(long entity) {
+    return new Hit(cards.get(entity).describe(entity), candidates.scoreOf(entity));
+  }
+
+  private CompletableFuture<Void> begin(List<NamesLike.Answer> answers) {
     List<Match> matches = new ArrayList<>();
-    answers.forEach(matches::addAll);
+    for (NamesLike.Answer answer : answers) {
+      matches.addAll(answer.matches());
+      cards.putAll(answer.cards());
+    }
     matches.sort(Match.BEST_FIRST);
     LongSet names = new LongOpenHashSet();
     List<Source> sources = new ArrayList<>();
@@ -99,7 +89,7 @@ final class Search {
           sources.add(new Source(match.list(), match.score(), NamesakeList.START));
         }
         if (match.list() == Ids.NONE || !narrowed) {
-          note(match.largest(), match.score());
+          candidates.note(match.largest(), match.score());
         }
       }
     }
@@ -108,7 +98,7 @@ final class Search {
 
   /** Reads from the sources for as long as one of them could still better the page. */
   private CompletableFuture<Void> drain(List<Source> sources) {
-    List<Source> open = sources.stream().filter(source -> !isFull(source.score)).toList();
+    List<Source> open = sources.stream().filter(source -> candidates.countFrom(source.score) < limit).toList();
     return open.isEmpty() ? completedFuture(null) : read(open);
   }
 
@@ -123,7 +113,7 @@ final class Search {
         .thenCompose(
             stretches -> {
               List<Source> rest = take(sources, stretches);
-              return describe(narrowed ? List.copyOf(candidates.values()) : List.of())
+              return fetchCards(candidates.best(narrowed ? Integer.MAX_VALUE : 0))
                   .thenCompose(done -> drain(rest));
             });
   }
@@ -133,7 +123,7 @@ final class Search {
     List<Source> rest = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
-      note(stretches.get(i).namesakes(), source.score);
+      candidates.note(stretches.get(i).namesakes(), source.score);
       if (stretches.get(i).next() != NamesakeList.END) {
         rest.add(new Source(source.list, source.score, stretches.get(i).next()));
       }
@@ -141,41 +131,18 @@ final class Search {
     return rest;
   }
 
-  /** An entity counts under its best name. */
-  private void note(List<Namesake> namesakes, int score) {
-    for (Namesake namesake : namesakes) {
-      Candidate candidate =
-          candidates.computeIfAbsent(namesake.entity(), (long absent) -> new Candidate(namesake));
-      candidate.score = Math.max(candidate.score, score);
-    }
-  }
-
-  private boolean isFull(int score) {
-    return candidates.values().stream().filter(candidate -> candidate.score >= score).count()
-        >= limit;
-  }
-
-  private List<Candidate> best() {
-    List<Candidate> sorted = new ArrayList<>(candidates.values());
-    sorted.sort(Candidate.BEST_FIRST);
-    return sorted.subList(0, Math.min(limit, sorted.size()));
-  }
-
-  /** Fetches the cards that are missing, and drops the entities that lack the attributes. */
-  private CompletableFuture<Void> describe(List<Candidate> wanted) {
-    List<Candidate> asked = wanted.stream().filter(candidate -> candidate.card == null).toList();
+  /** Fetches those that are missing, and drops the entities that lack the attributes. */
+  private CompletableFuture<Void> fetchCards(List<Long> entities) {
+    List<Long> missing = entities.stream().filter(entity -> !cards.containsKey(entity)).toList();
     return asker
-        .askAll(
-            asked.stream()
-                .map(candidate -> new CardOf(candidate.namesake.entity(), terms))
-                .toList())
+        .askAll(missing.stream().map(entity -> new CardOf(entity, terms)).toList())
         .thenAccept(
-            cards -> {
-              for (int i = 0; i < asked.size(); i++) {
-                asked.get(i).card = cards.get(i).orElse(null);
-                if (cards.get(i).isEmpty()) {
-                  candidates.remove(asked.get(i).namesake.entity());
-                }
+            found -> {
+              for (int i = 0; i < missing.size(); i++) {
+                long entity = missing.get(i);
+                found
+                    .get(i)
+                    .ifPresentOrElse(card -> cards.put(entity, card), () -> candidates.drop(entity));
               }
             });
   }

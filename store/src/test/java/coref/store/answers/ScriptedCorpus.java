@@ -51,8 +51,10 @@ final class ScriptedCorpus implements AutoCloseable {
     manifest = Manifest.empty(shards, 0);
   }
 
+  /** One in eight has a long id, as in a crowded bucket. */
   static long entity(long number) {
-    return Sharding.key(Hashes.of(number, 0));
+    long hash = Sharding.key(Hashes.of(number, 0));
+    return number % 8 == 7 ? hash : Ids.mint(hash, number, id -> true);
   }
 
   /** Adds, revises or moves a mention. */

@@ -153,6 +153,16 @@ class SearchTest {
   }
 
   @Test
+  void aNameAndItsUsualVariantsTakeOneRequestForEachWord() {
+    List<String> names = List.of("Maria Okafor", "OKAFOR, Maria A.", "M. Okafor", "Mria Okafor");
+    for (int i = 0; i < names.size(); i++) {
+      add(i, names.get(i), Map.of());
+    }
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of())).hasSize(names.size());
+    assertThat(corpus.requests).isEqualTo(2);
+  }
+
+  @Test
   void narrowsByTypeAndByTheAttributesOfAnyMention() {
     add(1, "Morgan Stanley", Map.of("postcode", "LS1 4AP"));
     add(1, "M. Stanley", Map.of("associates", "Ann Lee; Bo Chen"));

@@ -157,6 +157,9 @@ class SnapshotReaderTest {
           }
         });
     List<Hit> hits = reader.search(query).join();
+    for (Hit hit : hits) {
+      assertThat(hit.entity()).isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
+    }
     hits.forEach(
         hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
     assertThat(hits.stream().map(Hit::score))
@@ -175,7 +178,7 @@ class SnapshotReaderTest {
     corpus.publish();
     corpus.put(person("a", "Ivan Petrov"), entity(1));
     corpus.publish();
-    assertThat(corpus.rowLengths(Card.TABLE)).hasSize(1);
+    assertThat(corpus.rowLengths(CardCopies.TABLE)).hasSize(1);
     assertThat(corpus.rowLengths(NameIndex.TABLE)).hasSize(4);
   }
 
