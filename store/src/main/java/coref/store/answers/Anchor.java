@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A word under which names are filed in the {@link NameIndex}. It chooses the shard, so a search asks
- * one shard for each of its words.
+ * A word under which names are filed in the {@link NameIndex}. It chooses the shard, so a search
+ * asks one shard for each of its words.
  *
  * <p>A typo harms one end of one word. So under an anchor a name has a <i>place</i> for the first
  * three letters of a partner, which is another of its words, and one for the last three: four in
@@ -113,7 +113,8 @@ record Anchor(String text, int part) {
 
   /** The first key of a place. */
   long key(int place) {
-    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME)) | (long) place << NAME_BITS;
+    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME))
+        | (long) place << NAME_BITS;
   }
 
   long lastKey(int place) {

@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Up to {@code limit} of one shard's conflicts, from a key on, or until they have enough bytes. */
-record ConflictsFrom(long key, int limit, int bytes) implements ShardQuestion<ConflictsFrom.Answer> {
+record ConflictsFrom(long key, int limit, int bytes)
+    implements ShardQuestion<ConflictsFrom.Answer> {
   /** {@code next} is the key of the shard's next conflict, or {@link Ids#NONE}. */
   record Answer(List<Conflict> conflicts, int bytes, long next) {}
 

@@ -12,9 +12,9 @@ import java.util.List;
 
 /**
  * The directory's second stage: each entity that was touched updates its profile, and tells the
- * name index of the names that it gained and lost. Its other names hear only of a new tier and of new
- * terms. Tiers are geometric, and an entity with many spellings keeps its terms to itself, so that
- * costs a bounded amount for each mention that changed.
+ * name index of the names that it gained and lost. Its other names hear only of a new tier and of
+ * new terms. Tiers are geometric, and an entity with many spellings keeps its terms to itself, so
+ * that costs a bounded amount for each mention that changed.
  */
 record Describe(long epoch) implements Stage {
   static final int POSTINGS = 33;
@@ -62,7 +62,8 @@ record Describe(long epoch) implements Stage {
     }
   }
 
-  private static void post(Mail mail, Name name, List<Anchor> anchors, long entity, int from, int to, byte[] digest) {
+  private static void post(
+      Mail mail, Name name, List<Anchor> anchors, long entity, int from, int to, byte[] digest) {
     boolean first = true;
     for (Anchor anchor : anchors) {
       long home = anchor.home(name.words, name.type);

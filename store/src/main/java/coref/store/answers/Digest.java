@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
- * Three bytes for each of an entity's {@link Terms}, by which a long list of {@link NamesakeList} is
- * sifted without visiting them. It only grows: a term that the entity has lost costs a visit.
+ * Three bytes for each of an entity's {@link Terms}, by which a long list of {@link NamesakeList}
+ * is sifted without visiting them. It only grows: a term that the entity has lost costs a visit.
  */
 final class Digest {
   /** The digest that rules nothing out. */

@@ -8,8 +8,8 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 
 /**
- * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile} and {@link
- * Card}, the {@link NameIndex}, and each common name's {@link NamesakeList}. A change is
+ * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile} and
+ * {@link Card}, the {@link NameIndex}, and each common name's {@link NamesakeList}. A change is
  * applied without reading any other mention of its entity, or any other entity of its name.
  */
 public final class Directory {

@@ -156,7 +156,8 @@ final class EntityProfile {
           names.computeIfAbsent(
               key, (long absent) -> new Name(words, spelling.type(), !held.isEmpty()));
       name.isHeld = count + amount > 0 || held.size() > (count == 0 ? 0 : 1);
-      if (count == 0 && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words.words())))) {
+      if (count == 0
+          && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words.words())))) {
         name.newOrders.add(words);
       }
     }
@@ -185,7 +186,8 @@ final class EntityProfile {
             return false;
           }
           SearchName words = SearchName.of(new String(payload, UTF_8));
-          return words.key(TypeBit.in(item)) != name || (held.add(words.words()) && held.size() < 8);
+          return words.key(TypeBit.in(item)) != name
+              || (held.add(words.words()) && held.size() < 8);
         });
     return held;
   }

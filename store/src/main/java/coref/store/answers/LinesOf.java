@@ -12,7 +12,8 @@ import coref.store.answers.SnapshotReader.Chunk;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard: its assignment as TSV, or its mentions as NDJSON. */
-record LinesOf(HandleRange slice, long shardEnd, boolean assignments) implements ShardQuestion<Chunk> {
+record LinesOf(HandleRange slice, long shardEnd, boolean assignments)
+    implements ShardQuestion<Chunk> {
   /** A chunk ends with the line that reaches this: a few milliseconds, which queries can wait. */
   private static final int CHUNK_BYTES = 128 << 10;
 

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param rest its words but the {@link Anchor}
  * @param signposts the places in which it has them
- * @param isLong whether its entities are all among its {@link NamesakeList}, of which these are a copy
+ * @param isLong whether its entities are all among its {@link NamesakeList}, of which these are a
+ *     copy
  */
 record NameEntry(String rest, int[] signposts, List<Namesake> largest, boolean isLong) {
   /** The most entities that an entry lists: the usual page of a search. */

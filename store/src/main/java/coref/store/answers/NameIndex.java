@@ -69,11 +69,7 @@ final class NameIndex {
       roll.apply(posting);
       for (int place : posting.places()) {
         if (signposts.add(place)) {
-          put(
-              shard,
-              Anchor.move(home, place),
-              rest,
-              NameEntry.signpost(rest));
+          put(shard, Anchor.move(home, place), rest, NameEntry.signpost(rest));
         }
       }
     }

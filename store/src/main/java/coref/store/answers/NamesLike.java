@@ -51,7 +51,10 @@ record NamesLike(
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.string(anchor.text()).varint(anchor.part()).string(String.join(" ", name.words())).varint(types.size());
+    out.string(anchor.text())
+        .varint(anchor.part())
+        .string(String.join(" ", name.words()))
+        .varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
     out.varint(limit).varint(narrowed ? 1 : 0);
   }

@@ -53,7 +53,8 @@ public final class Scorer {
 
   public CompletableFuture<Explanation> explain(Resolved resolved) {
     long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
-    return CompletableFuture.supplyAsync(() -> model.summarize(resolved.mention()).tie(ties), executor)
+    return CompletableFuture.supplyAsync(
+            () -> model.summarize(resolved.mention()).tie(ties), executor)
         .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));
   }

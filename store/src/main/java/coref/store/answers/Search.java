@@ -98,7 +98,8 @@ final class Search {
 
   /** Reads from the sources for as long as one of them could still better the page. */
   private CompletableFuture<Void> drain(List<Source> sources) {
-    List<Source> open = sources.stream().filter(source -> candidates.countFrom(source.score) < limit).toList();
+    List<Source> open =
+        sources.stream().filter(source -> candidates.countFrom(source.score) < limit).toList();
     return open.isEmpty() ? completedFuture(null) : read(open);
   }
 
@@ -142,7 +143,8 @@ final class Search {
                 long entity = missing.get(i);
                 found
                     .get(i)
-                    .ifPresentOrElse(card -> cards.put(entity, card), () -> candidates.drop(entity));
+                    .ifPresentOrElse(
+                        card -> cards.put(entity, card), () -> candidates.drop(entity));
               }
             });
   }

@@ -15,8 +15,8 @@ import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
- * The digests of a very long list of {@link NamesakeList}, the other way round: for each term, where
- * on the list to look. It is made from the list alone, so no entity needs to know of it.
+ * The digests of a very long list of {@link NamesakeList}, the other way round: for each term,
+ * where on the list to look. It is made from the list alone, so no entity needs to know of it.
  *
  * <p>A key is the term's code and then a <i>pointer</i>: a position in which four tiers count as
  * one, so that there is room for it. The row is empty, or counts the entities that share the key.

@@ -14,7 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Up to {@code limit} of the verdicts that are wanted, among the next few thousand from a key. */
-record VerdictsFrom(long key, Wanted wanted, int limit) implements ShardQuestion<VerdictsFrom.Answer> {
+record VerdictsFrom(long key, Wanted wanted, int limit)
+    implements ShardQuestion<VerdictsFrom.Answer> {
   private static final int MOST_READ = 2048;
 
   /** {@code next} is the key at which to go on, or {@link Ids#NONE}. */

@@ -25,7 +25,7 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   private final Output out;
   private final boolean compressText;

@@ -105,7 +105,8 @@ class DirectoryTest {
           Mention one = mentions.get(members.get(0).id());
           assertThat(
                   reader
-                      .search(new NameQuery(one.name(), one.type(), one.attrs(), NameQuery.MAX_LIMIT))
+                      .search(
+                          new NameQuery(one.name(), one.type(), one.attrs(), NameQuery.MAX_LIMIT))
                       .join())
               .allMatch(hit -> entities.containsKey(hit.entity().id()))
               .matches(

@@ -216,7 +216,8 @@ class SearchTest {
     }
     repeat(4, 777, "Wei Wang");
     SnapshotReader reader = corpus.publish();
-    for (Table table : List.of(EntityProfile.TABLE, NamesakeList.TABLE, NameIndex.TABLE, Multiset.BRANCHES)) {
+    for (Table table :
+        List.of(EntityProfile.TABLE, NamesakeList.TABLE, NameIndex.TABLE, Multiset.BRANCHES)) {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));

@@ -158,7 +158,8 @@ class SnapshotReaderTest {
         });
     List<Hit> hits = reader.search(query).join();
     for (Hit hit : hits) {
-      assertThat(hit.entity()).isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
+      assertThat(hit.entity())
+          .isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
     }
     hits.forEach(
         hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
