@@ -2,6 +2,7 @@ package coref.cluster.bookkeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Sets;
 import coref.cluster.node.Address;
 import coref.cluster.node.Port;
 import coref.cluster.zookeeper.ZooKeepers;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.BKException.Code;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -24,7 +27,6 @@ public final class Census {
   static final String REFILLING = "/coref/refilling";
 
   private static final long PING_MILLIS = 1_000;
-  private static final int READ_AT_ONCE = 256;
 
   private final Ledgers ledgers;
 
@@ -99,6 +101,15 @@ public final class Census {
     return up;
   }
 
+  /** A view of {@link #bookiesUp} that may lag. The client watches them anyway, so it is free. */
+  Supplier<Set<BookieId>> watchBookiesUp() {
+    AtomicReference<Set<BookieId>> writable = new AtomicReference<>(Set.of());
+    AtomicReference<Set<BookieId>> readOnly = new AtomicReference<>(Set.of());
+    var unused = registry().watchWritableBookies(now -> writable.set(Set.copyOf(now.getValue())));
+    unused = registry().watchReadOnlyBookies(now -> readOnly.set(Set.copyOf(now.getValue())));
+    return () -> Sets.union(writable.get(), readOnly.get());
+  }
+
   /** All but the empty ones, and unfinished blobs. */
   private List<LedgerMetadata> needed() throws IOException {
     List<Long> ids = ledgers.list();
@@ -118,23 +129,7 @@ public final class Census {
 
   /** The metadata of those that still exist. */
   List<LedgerMetadata> describe(List<Long> ids) throws IOException {
-    List<LedgerMetadata> found = new ArrayList<>();
-    for (int from = 0; from < ids.size(); from += READ_AT_ONCE) {
-      List<CompletableFuture<LedgerMetadata>> reads =
-          ids.subList(from, Math.min(ids.size(), from + READ_AT_ONCE)).stream()
-              .map(ledgers.client()::getLedgerMetadata)
-              .toList();
-      for (var read : reads) {
-        try {
-          found.add(Ledgers.await(read));
-        } catch (IOException e) {
-          if (!Ledgers.isNoSuchLedger(e)) {
-            throw e;
-          }
-        }
-      }
-    }
-    return found;
+    return LedgerFolders.describe(ledgers.zooKeeper(), ids);
   }
 
   public static Address nodeOf(BookieId bookie) {

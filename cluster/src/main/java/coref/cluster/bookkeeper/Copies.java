@@ -7,6 +7,7 @@ import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
 import coref.cluster.zookeeper.Membership;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.StateManager;
 import org.slf4j.Logger;
@@ -67,7 +68,11 @@ final class Copies implements Runnable {
       refill.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
       audits++;
       rebuild.checkAllAgain();
-      auditAtNanos = System.nanoTime() + AUDIT_EVERY_NANOS;
+      // At random, or all nodes that started together would ask ZooKeeper together.
+      auditAtNanos =
+          System.nanoTime()
+              + AUDIT_EVERY_NANOS / 2
+              + ThreadLocalRandom.current().nextLong(AUDIT_EVERY_NANOS);
     }
     if (refill.step() > 0) {
       rebuild.checkAllAgain();

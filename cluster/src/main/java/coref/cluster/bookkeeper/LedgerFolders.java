@@ -6,19 +6,23 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.meta.AbstractZkLedgerManager;
 import org.apache.bookkeeper.meta.FlatLedgerManagerFactory;
 import org.apache.bookkeeper.meta.LedgerLayout;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.LedgerMetadataListener;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
 import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -33,6 +37,8 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
   static final String ROOT = "/ledgers";
 
   private static final String FOLDER = "F";
+  private static final int FOLDERS_AT_ONCE = 32;
+  private static final int LEDGERS_AT_ONCE = 256;
 
   /** BookKeeper's clients find this class by its name, which the cluster's layout holds. */
   @SuppressWarnings("deprecation") // Only the flat layout is, and that is what we replace.
@@ -81,27 +87,30 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
 
   static List<Long> list(ZooKeeper zooKeeper, Collection<Integer> folders) throws IOException {
     awaitQuorum(zooKeeper);
+    List<Op> reads = folders.stream().map(folder -> Op.getChildren(pathOf(folder))).toList();
     List<Long> ids = new ArrayList<>();
-    for (var names : folders.stream().map(folder -> namesIn(zooKeeper, folder)).toList()) {
-      Ledgers.await(names).forEach(name -> ids.add(Long.parseLong(name)));
+    for (OpResult result : ZooKeepers.readAll(zooKeeper, reads, FOLDERS_AT_ONCE)) {
+      if (result instanceof OpResult.GetChildrenResult folder) {
+        folder.getChildren().forEach(name -> ids.add(Long.parseLong(name)));
+      }
     }
     return ids;
   }
 
-  private static CompletableFuture<List<String>> namesIn(ZooKeeper zooKeeper, int folder) {
-    CompletableFuture<List<String>> result = new CompletableFuture<>();
-    zooKeeper.getChildren(
-        pathOf(folder),
-        false,
-        (int code, String path, Object context, List<String> names) -> {
-          switch (Code.get(code)) {
-            case OK -> result.complete(names);
-            case NONODE -> result.complete(List.of());
-            default -> result.completeExceptionally(KeeperException.create(Code.get(code), path));
-          }
-        },
-        null);
-    return result;
+  /** The metadata of those that still exist. */
+  static List<LedgerMetadata> describe(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+    List<Op> reads = ids.stream().map(id -> Op.getData(znodeOf(id))).toList();
+    List<OpResult> results = ZooKeepers.readAll(zooKeeper, reads, LEDGERS_AT_ONCE);
+    LedgerMetadataSerDe format = new LedgerMetadataSerDe();
+    List<LedgerMetadata> found = new ArrayList<>();
+    for (int i = 0; i < ids.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult znode) {
+        found.add(
+            format.parseConfig(
+                znode.getData(), ids.get(i), Optional.of(znode.getStat().getCtime())));
+      }
+    }
+    return found;
   }
 
   /**
@@ -126,9 +135,13 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
     return ROOT + "/" + FOLDER + folder;
   }
 
+  private static String znodeOf(long id) {
+    return pathOf(LedgerIds.folderOf(id)) + "/" + id;
+  }
+
   @Override
   public String getLedgerPath(long id) {
-    return pathOf(LedgerIds.folderOf(id)) + "/" + id;
+    return znodeOf(id);
   }
 
   @Override

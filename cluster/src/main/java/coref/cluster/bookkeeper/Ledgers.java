@@ -56,6 +56,9 @@ public final class Ledgers implements AutoCloseable {
   /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
   static final String METADATA_URI = "zk+null://unused" + ROOT;
 
+  /** Where BookKeeper registers them. */
+  static final String BOOKIES = ROOT + "/available";
+
   private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -87,8 +90,8 @@ public final class Ledgers implements AutoCloseable {
             for (String path :
                 List.of(
                     ROOT,
-                    ROOT + "/available",
-                    ROOT + "/available/readonly",
+                    BOOKIES,
+                    BOOKIES + "/readonly",
                     "/coref",
                     Streams.ROOT,
                     Census.REFILLING)) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BookKeeperAdmin;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -27,6 +28,7 @@ final class Rebuild {
   private final Ledgers ledgers;
   private final LocalBookie bookie;
   private final Census census;
+  private final Supplier<Set<BookieId>> bookiesUp;
   private final BookKeeperAdmin admin;
   private final Absences<BookieId> absences;
 
@@ -40,6 +42,7 @@ final class Rebuild {
     this.ledgers = ledgers;
     this.bookie = bookie;
     this.census = new Census(ledgers);
+    this.bookiesUp = census.watchBookiesUp();
     this.admin = new BookKeeperAdmin(ledgers.client(), Ledgers.settings());
     this.absences = new Absences<>(lostAfter);
   }
@@ -49,12 +52,12 @@ final class Rebuild {
   }
 
   void step(Set<BookieId> draining) throws IOException {
-    Set<BookieId> up = census.bookiesUp();
+    Set<BookieId> up = bookiesUp.get();
     known.addAll(up);
     Set<BookieId> leaving = new HashSet<>(draining);
     leaving.addAll(absences.tooLong(known.stream().filter(it -> !up.contains(it)).toList()));
     long staying = up.stream().filter(it -> !leaving.contains(it)).count();
-    if (!leaving.equals(clearOf) && staying >= NodeConfig.COPIES) {
+    if (!leaving.equals(clearOf) && staying >= NodeConfig.COPIES && up.equals(census.bookiesUp())) {
       clearOf = null;
       if (rebuild(up, leaving)) {
         clearOf = leaving;

@@ -8,9 +8,13 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.zookeeper.RetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
+import org.apache.zookeeper.AsyncCallback.DataCallback;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +22,6 @@ import org.slf4j.LoggerFactory;
 final class RenewingZooKeeper extends ZooKeeperClient {
   private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
   static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
-
-  private static final int SESSION_MILLIS = ZooKeepers.SHORT_SESSION_MILLIS;
 
   private final NodeConfig node;
   private final ZooKeeperWatcherBase watchers;
@@ -41,14 +43,14 @@ final class RenewingZooKeeper extends ZooKeeperClient {
 
   /** A request that loses its connection is repeated for as long as the patience lasts. */
   RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
-    this(node, patience, new ZooKeeperWatcherBase(SESSION_MILLIS, false));
+    this(node, patience, new ZooKeeperWatcherBase(ZooKeepers.shortSessionMillis(node), false));
   }
 
   private RenewingZooKeeper(NodeConfig node, Duration patience, ZooKeeperWatcherBase watchers)
       throws IOException {
     super(
         ZooKeepers.servingVoter(node),
-        SESSION_MILLIS,
+        ZooKeepers.shortSessionMillis(node),
         watchers,
         new Retries(FOR_EVER),
         new Retries(patience),
@@ -74,9 +76,23 @@ final class RenewingZooKeeper extends ZooKeeperClient {
       if (session != null) {
         LOG.warn("The session with ZooKeeper has expired. Opening another");
       }
-      session = ZooKeepers.session(node, SESSION_MILLIS, watchers, voter -> true);
+      session =
+          ZooKeepers.session(node, ZooKeepers.shortSessionMillis(node), watchers, voter -> true);
     }
     return session;
+  }
+
+  /**
+   * Every client would read and watch every bookie's registration, for addresses that we take from
+   * its name. On 1,000 nodes that is three million watches. BookKeeper accepts an empty one.
+   */
+  @Override
+  public void getData(String znode, Watcher watcher, DataCallback callback, Object context) {
+    if (znode.startsWith(Ledgers.BOOKIES + "/")) {
+      callback.processResult(Code.OK.intValue(), znode, context, new byte[0], new Stat());
+    } else {
+      super.getData(znode, watcher, callback, context);
+    }
   }
 
   /** Else the superclass would go on connecting after it was closed. */

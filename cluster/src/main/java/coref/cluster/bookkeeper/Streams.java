@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import com.google.common.collect.Lists;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -49,6 +51,7 @@ public final class Streams {
 
   static final String ROOT = "/coref/log";
 
+  private static final int AT_ONCE = 256;
   private static final byte[] EMPTY = new byte[0];
 
   private final ZooKeeper zooKeeper;
@@ -109,8 +112,11 @@ public final class Streams {
     return Op.setData(path(stream.id()), stream.asSealed().toBytes(), stream.version());
   }
 
-  public void delete(Stream sealed) throws IOException {
-    tryCommit(Op.delete(path(sealed.id()), sealed.version()));
+  /** If one is gone already, some others may stay. */
+  public void delete(List<Stream> sealed) throws IOException {
+    for (List<Stream> some : Lists.partition(sealed, AT_ONCE)) {
+      tryCommit(some.stream().map(it -> Op.delete(path(it.id()), it.version())).toArray(Op[]::new));
+    }
   }
 
   /**
@@ -123,13 +129,18 @@ public final class Streams {
   }
 
   public List<Stream> all() throws IOException {
-    List<CompletableFuture<Optional<Stream>>> reads =
+    List<Long> ids =
         ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
-            .map(name -> read(Long.parseLong(name)))
+            .map(Long::valueOf)
             .toList();
+    List<OpResult> results =
+        ZooKeepers.readAll(
+            zooKeeper, ids.stream().map(id -> Op.getData(path(id))).toList(), AT_ONCE);
     List<Stream> streams = new ArrayList<>();
-    for (var read : reads) {
-      Ledgers.await(read).ifPresent(streams::add);
+    for (int i = 0; i < ids.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult znode) {
+        streams.add(Stream.fromBytes(ids.get(i), znode.getData(), znode.getStat().getVersion()));
+      }
     }
     return streams;
   }
@@ -151,9 +162,9 @@ public final class Streams {
   }
 
   /** False if the stream has changed or is gone. */
-  private boolean tryCommit(Op op) throws IOException {
+  private boolean tryCommit(Op... ops) throws IOException {
     try {
-      Ledgers.await(commit(op));
+      Ledgers.await(commit(ops));
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof KeeperException.BadVersionException

@@ -40,7 +40,7 @@ public final class Node {
   private Node(NodeConfig config, List<Child> roles) throws IOException {
     this.config = config;
     this.registration = new Registration(config);
-    children.add(new ChildProcess(config, VoterMain.child(registration::isVoter)));
+    children.add(new ChildProcess(config, VoterMain.child(config, registration::isVoter)));
     children.add(new ChildProcess(config, BookieMain.child()));
     roles.forEach(role -> children.add(new ChildProcess(config, role)));
   }

@@ -42,6 +42,8 @@ public record NodeConfig(
   public static final int COPIES = 3;
 
   private static final String FILE = "node.json";
+  private static final int SHARDS_PER_SLACK = 256;
+  private static final int MOST_SLACK = 4;
 
   public NodeConfig {
     if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
@@ -108,6 +110,14 @@ public record NodeConfig(
   /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
   public long backlogPerShard() {
     return setting("backlog").map(Long::parseLong).orElse(50_000L);
+  }
+
+  /**
+   * By what factor sessions and leases are longer than in a small cluster. Each is kept alive by a
+   * request to one of five voters, and a large network is more often slow.
+   */
+  public int slack() {
+    return Math.max(1, Math.min(shards / SHARDS_PER_SLACK, MOST_SLACK));
   }
 
   public Optional<String> setting(String name) {

@@ -24,7 +24,7 @@ import org.apache.zookeeper.ZooKeeper;
  * Two sessions with different voters. A session takes seconds to leave a silent voter, and a query
  * cannot wait so long: a request that is late on one is repeated on the other.
  */
-final class HedgedSessions implements AutoCloseable {
+class HedgedSessions implements AutoCloseable {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(100);
   private static final Duration DEADLINE = Duration.ofMillis(1_800);
   private static final Duration RETRY_AFTER = Duration.ofMillis(20);
@@ -40,8 +40,9 @@ final class HedgedSessions implements AutoCloseable {
 
   /** Waits a little for a connection, so that the first request need not fail. */
   HedgedSessions(NodeConfig node) throws IOException {
-    sessions.add(ZooKeepers.connect(node, ZooKeepers.SHORT_SESSION_MILLIS, at -> at % 2 == 0));
-    sessions.add(ZooKeepers.connect(node, ZooKeepers.SHORT_SESSION_MILLIS, at -> at % 2 == 1));
+    int millis = ZooKeepers.shortSessionMillis(node);
+    sessions.add(ZooKeepers.connect(node, millis, at -> at % 2 == 0));
+    sessions.add(ZooKeepers.connect(node, millis, at -> at % 2 == 1));
     ZooKeepers.call(() -> sessions.get(0).blockUntilConnected(FIRST_CONNECT_MILLIS, MILLISECONDS));
   }
 

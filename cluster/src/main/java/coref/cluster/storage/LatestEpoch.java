@@ -40,16 +40,23 @@ import org.slf4j.LoggerFactory;
  */
 final class LatestEpoch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LatestEpoch.class);
-  private static final Duration RENEW_WITH = Leases.TERM.dividedBy(3);
+
   private static final int MANIFESTS_CACHED = 8;
 
-  record Reading(Pointer pointer, Manifest manifest, long begunNanos, boolean leased) {
+  /** The term is zero unless it is a lease. */
+  record Reading(Pointer pointer, Manifest manifest, long begunNanos, Duration term) {
+    boolean leased() {
+      return !term.isZero();
+    }
+
     boolean holdsAt(long nanos) {
-      return nanos - begunNanos <= (leased ? Leases.TERM.toNanos() : 0);
+      return nanos - begunNanos <= term.toNanos();
     }
   }
 
   private final NodeConfig node;
+  private final Duration term;
+
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
   private final Map<Long, Manifest> manifests =
@@ -76,7 +83,14 @@ final class LatestEpoch implements AutoCloseable {
   private long leaseEpoch;
 
   LatestEpoch(NodeConfig node) {
+    this(node, null);
+  }
+
+  /** With sessions that are open already, or null. */
+  LatestEpoch(NodeConfig node, HedgedSessions sessions) {
+    this.sessions = sessions;
     this.node = node;
+    this.term = Leases.termOf(node);
   }
 
   Reading read() throws IOException {
@@ -99,7 +113,7 @@ final class LatestEpoch implements AutoCloseable {
     if (reading == null || !reading.holdsAt(now)) {
       return Optional.empty();
     }
-    if (!reading.holdsAt(now + RENEW_WITH.toNanos())) {
+    if (!reading.holdsAt(now + term.toNanos() / 3)) {
       var unusedRenewal = round();
     }
     return Optional.of(reading);
@@ -145,7 +159,7 @@ final class LatestEpoch implements AutoCloseable {
     } else if (znode != null || reading.pointer().moving()) {
       giveBack();
     } else {
-      leaseZnode = Leases.newZnode();
+      leaseZnode = Leases.newZnode(term);
       leaseEpoch = reading.pointer().epoch();
     }
     return reading;
@@ -174,7 +188,10 @@ final class LatestEpoch implements AutoCloseable {
   private CompletableFuture<Reading> reading(
       ZooKeeper session, Pointer pointer, long begun, boolean registered) {
     return manifest(session, pointer.epoch())
-        .thenApply(it -> new Reading(pointer, it, begun, registered && !pointer.moving()));
+        .thenApply(
+            it ->
+                new Reading(
+                    pointer, it, begun, registered && !pointer.moving() ? term : Duration.ZERO));
   }
 
   private synchronized void pointerChanged(WatchedEvent event) {

@@ -2,6 +2,7 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.node.NodeConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -19,26 +20,35 @@ import org.apache.zookeeper.ZooKeeper;
  */
 final class Leases {
   static final String ZNODE = "/coref/leases";
-  static final Duration TERM = Duration.ofMillis(1_500);
 
-  /** A tenth more, for clocks that run at different rates. */
-  private static final long WAIT_OUT_NANOS = TERM.toNanos() * 11 / 10;
+  private static final Duration SHORTEST_TERM = Duration.ofMillis(1_500);
 
   private static final long POLL_MILLIS = 5;
 
   private Leases() {}
 
-  static String newZnode() {
-    return ZNODE + "/" + UUID.randomUUID();
+  static Duration termOf(NodeConfig reader) {
+    return SHORTEST_TERM.multipliedBy(reader.slack());
+  }
+
+  /** Its name tells the term, so that nodes need not agree on one. */
+  static String newZnode(Duration term) {
+    return ZNODE + "/" + term.toMillis() + "-" + UUID.randomUUID();
+  }
+
+  /** A tenth more than the term, for clocks that run at different rates. */
+  private static long waitOutNanos(String name) {
+    return MILLISECONDS.toNanos(Long.parseLong(name.substring(0, name.indexOf('-')))) * 11 / 10;
   }
 
   /** Call it on the session that has announced, with the pointer's version after that. */
   static void awaitEnd(ZooKeeper session, int announced)
       throws KeeperException, InterruptedException {
-    long deadline = System.nanoTime() + WAIT_OUT_NANOS;
+    long began = System.nanoTime();
     List<String> held = session.getChildren(ZNODE, false);
-    while (!held.isEmpty() && System.nanoTime() - deadline < 0) {
-      MILLISECONDS.sleep(POLL_MILLIS);
+    while (held.stream().anyMatch(name -> System.nanoTime() - began < waitOutNanos(name))) {
+      // A long list is dear to read, and will not be empty soon.
+      MILLISECONDS.sleep(POLL_MILLIS + held.size() / 10);
       held = session.getChildren(ZNODE, false);
     }
     for (String name : held) {

@@ -13,9 +13,9 @@ import coref.store.Cut.Position;
 import coref.store.IngestLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -91,15 +91,16 @@ final class LedgerLog implements IngestLog {
     ledgers.get().delete(List.copyOf(orphans));
     List<Stream> covered = all.stream().filter(s -> covers(published, s)).toList();
     Set<Stream> abandoned = idle.tooLong(covered);
+    List<Stream> ended = new ArrayList<>();
     for (Stream stream : covered) {
-      if (stream.sealed() || abandoned.contains(stream)) {
-        Optional<Stream> sealed = streams.seal(stream.id()).filter(s -> covers(published, s));
-        if (sealed.isPresent()) {
-          ledgers.get().delete(List.of(stream.id()));
-          streams.delete(sealed.get());
-        }
+      if (stream.sealed()) {
+        ended.add(stream);
+      } else if (abandoned.contains(stream)) {
+        streams.seal(stream.id()).filter(s -> covers(published, s)).ifPresent(ended::add);
       }
     }
+    ledgers.get().delete(ended.stream().map(Stream::id).toList());
+    streams.delete(ended);
   }
 
   private static boolean covers(Cut cut, Stream stream) {

@@ -100,7 +100,8 @@ final class CautiousPeer extends QuorumPeer {
         leader,
         caughtUp,
         rollCall != null,
-        level && (leader == getMyId() || tree.isTheLeaders()),
+        level && (leader == getMyId() || tree.agreement() == VoterStatus.Agreement.SAME),
+        tree.agreement(),
         level ? tree.digests() : new TreeMap<>());
   }
 

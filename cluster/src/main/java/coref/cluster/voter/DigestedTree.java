@@ -1,10 +1,12 @@
 package coref.cluster.voter;
 
+import coref.cluster.zookeeper.VoterStatus.Agreement;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 
@@ -20,13 +22,18 @@ final class DigestedTree extends DataTree {
   private static final int KEPT = 32;
 
   private final NavigableMap<Long, Long> digests = new TreeMap<>();
-  private volatile boolean theLeaders = true;
+  private volatile Agreement agreement = Agreement.SAME;
 
   /** ZooKeeper calls this after each transaction, also when it replays its log. */
   @Override
   public boolean compareDigest(TxnHeader header, Record transaction, TxnDigest leaders) {
     if (leaders != null) {
-      theLeaders = leaders.getTreeDigest() == getTreeDigest();
+      if (leaders.getTreeDigest() == getTreeDigest()) {
+        agreement = Agreement.SAME;
+      } else if (agreement == Agreement.SAME) {
+        boolean firstOfTerm = ZxidUtils.getCounterFromZxid(header.getZxid()) == 1;
+        agreement = firstOfTerm ? Agreement.DISPUTED : Agreement.STRAYED;
+      }
     }
     if (header.getZxid() % EVERY == 0) {
       note(header.getZxid());
@@ -43,12 +50,9 @@ final class DigestedTree extends DataTree {
     }
   }
 
-  /**
-   * As of the last transaction. If not, either of the two may be wrong, or neither: a snapshot
-   * holds parts of the transactions that follow it.
-   */
-  boolean isTheLeaders() {
-    return theLeaders;
+  /** As of the last transaction. */
+  Agreement agreement() {
+    return agreement;
   }
 
   /** By transaction. */

@@ -1,10 +1,15 @@
 package coref.cluster.voter;
 
+import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
+
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +46,7 @@ final class TreeCheck {
   /** It takes two differences: a tree is not whole for the first moments after a snapshot. */
   private void compare(Ensemble ensemble) throws IOException {
     Optional<TreeDigests> outvoting =
-        TreeDigests.of(VoterStatus.askAll(ensemble, node.secret()))
-            .filter(digests -> digests.outvote(node.address(), ensemble));
+        against(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
     if (outvoting.isPresent() && outvoting.get().zxid() > outvotedSince) {
       LOG.error(
           "This voter's tree differs from the others': {}. It will copy theirs. Its files are"
@@ -53,5 +57,24 @@ final class TreeCheck {
       Runtime.getRuntime().halt(1);
     }
     outvotedSince = outvoting.map(TreeDigests::zxid).orElse(NEVER);
+  }
+
+  /**
+   * The digests, if they show this node to be wrong. Voters that have strayed prove nothing, since
+   * one bad log may have been sent to them all. Against such a voter the leader's word is enough.
+   */
+  static Optional<TreeDigests> against(
+      Address self, Ensemble ensemble, Map<Address, VoterStatus> heard) {
+    List<Address> sound =
+        ensemble.voters().stream()
+            .filter(it -> heard.containsKey(it) && heard.get(it).agreement() != STRAYED)
+            .toList();
+    List<Address> leaders = sound.stream().filter(it -> heard.get(it).leads()).toList();
+    boolean strayed = heard.containsKey(self) && heard.get(self).agreement() == STRAYED;
+    return TreeDigests.of(heard)
+        .filter(
+            trees ->
+                trees.outvote(self, sound, ensemble.quorum())
+                    || (strayed && trees.outvote(self, leaders, 1)));
   }
 }

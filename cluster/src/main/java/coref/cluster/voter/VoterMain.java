@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** The voter's process: a ZooKeeper server, and the {@link Steward} while it leads. */
 public final class VoterMain {
-  /** The heap grows on demand. The most is for ten minutes of manifests of 1,000 shards. */
+  /** It grows on demand, for ledgers' metadata and ten minutes of manifests. */
   private static final int HEAP_MB = 384;
 
   private static final Map<String, String> PROPERTIES =
@@ -72,10 +72,15 @@ public final class VoterMain {
     this.peer = new CautiousPeer(node, folder);
   }
 
-  public static Child child(BooleanSupplier isVoter) {
+  public static Child child(NodeConfig node, BooleanSupplier isVoter) {
     List<String> options = List.of(Jvm.QUICK_COMPILER_ONLY);
     return new Child(
-        "voter", VoterMain.class, HEAP_MB, options, Map.of(), members -> isVoter.getAsBoolean());
+        "voter",
+        VoterMain.class,
+        HEAP_MB * node.slack(),
+        options,
+        Map.of(),
+        members -> isVoter.getAsBoolean());
   }
 
   public static void main(String[] args) throws Exception {

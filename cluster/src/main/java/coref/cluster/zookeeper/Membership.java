@@ -3,20 +3,23 @@ package coref.cluster.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.Address;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,15 +32,24 @@ public final class Membership implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-  /** Changes come in bursts, and every process hears of each. */
+  /** Changes come in bursts, and every process hears of each. The more there are, the longer. */
   private static final long GATHER_MILLIS = 200;
+
+  private static final long SPREAD_MILLIS_PER_MEMBER = 3;
 
   private final CuratorFramework curator;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("members"));
   private final List<Consumer<Members>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
-  private final Watcher watcher = event -> refreshSoon();
+  private final Watcher watcher = this::changed;
+  private final Map<String, List<String>> listed = new HashMap<>();
+
+  /** The folders whose listing is current: each has a watch that has not fired. */
+  private final Set<String> watched = ConcurrentHashMap.newKeySet();
+
+  private long watchingSession;
+  private volatile Ensemble ensemble = Ensemble.parse("");
   private volatile Members members = Members.NONE;
 
   /** Reads the members before it returns, if ZooKeeper can be reached. */
@@ -50,6 +62,11 @@ public final class Membership implements AutoCloseable {
   /** Costs nothing. Empty until ZooKeeper has been reached. */
   public Members get() {
     return members;
+  }
+
+  /** Of version 0 until ZooKeeper has been reached. */
+  Ensemble ensemble() {
+    return ensemble;
   }
 
   /** Calls the listener after each change, on the one thread that refreshes the view. */
@@ -73,9 +90,18 @@ public final class Membership implements AutoCloseable {
     setDraining(member.id(), false);
   }
 
+  private void changed(WatchedEvent event) {
+    if (event.getPath() != null) {
+      watched.remove(event.getPath());
+    }
+    refreshSoon();
+  }
+
   private void refreshSoon() {
     if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
-      var unused = thread.schedule(this::refresh, GATHER_MILLIS, MILLISECONDS);
+      long spread =
+          ThreadLocalRandom.current().nextLong(1 + SPREAD_MILLIS_PER_MEMBER * members.all().size());
+      var unused = thread.schedule(this::refresh, GATHER_MILLIS + spread, MILLISECONDS);
     }
   }
 
@@ -94,17 +120,35 @@ public final class Membership implements AutoCloseable {
   }
 
   private Members read() throws IOException {
-    Set<String> live = Set.copyOf(watch(LIVE));
-    Set<String> draining = Set.copyOf(watch(DRAINING));
+    long session =
+        ZooKeepers.call(() -> curator.getZookeeperClient().getZooKeeper().getSessionId());
+    if (session != watchingSession) {
+      watched.clear();
+      watchingSession = session;
+    }
+    Set<String> live = Set.copyOf(listing(LIVE));
+    Set<String> draining = Set.copyOf(listing(DRAINING));
     Map<String, Member> all = new TreeMap<>();
-    for (String znode : watch(MEMBERS)) {
+    for (String znode : listing(MEMBERS)) {
       String id = Member.idOf(znode);
       all.put(
           id, new Member(id, Member.addressOf(znode), live.contains(znode), draining.contains(id)));
     }
     byte[] config = ZooKeepers.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());
-    List<Address> voters = Ensemble.parse(new String(config, UTF_8)).voters();
-    return new Members(List.copyOf(all.values()), voters);
+    ensemble = Ensemble.parse(new String(config, UTF_8));
+    return new Members(List.copyOf(all.values()), ensemble.voters());
+  }
+
+  private List<String> listing(String folder) throws IOException {
+    if (watched.add(folder)) {
+      try {
+        listed.put(folder, watch(folder));
+      } catch (IOException | RuntimeException e) {
+        watched.remove(folder);
+        throw e;
+      }
+    }
+    return listed.get(folder);
   }
 
   private List<String> watch(String folder) throws IOException {

@@ -1,6 +1,5 @@
 package coref.cluster.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.node.Address;
@@ -80,8 +79,7 @@ public final class Registration implements AutoCloseable {
         membership = new Membership(curator);
       }
       if (curator.getZookeeperClient().isConnected()) {
-        byte[] config = ZooKeepers.call(() -> curator.getConfig().forEnsemble());
-        learn(Ensemble.parse(new String(config, UTF_8)));
+        learn(membership.ensemble());
         joined = ZooKeepers.call(this::register);
       } else {
         joined = false;

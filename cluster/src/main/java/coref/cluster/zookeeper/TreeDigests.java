@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import coref.cluster.node.Address;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,16 +29,16 @@ public record TreeDigests(long zxid, Map<Address, Long> byVoter) {
     return new TreeDigests(zxid, digests);
   }
 
-  /** Whether a quorum of the voters agree on a tree, and this node has another. */
-  public boolean outvote(Address node, Ensemble ensemble) {
+  /** Whether so many of these nodes agree on a tree, and the given node has another. */
+  public boolean outvote(Address node, Collection<Address> others, int enough) {
     Long own = byVoter.get(node);
     return own != null
-        && ensemble.voters().stream()
+        && others.stream()
             .map(byVoter::get)
             .filter(digest -> digest != null && !digest.equals(own))
             .collect(groupingBy(digest -> digest, counting()))
             .values()
             .stream()
-            .anyMatch(voters -> voters >= ensemble.quorum());
+            .anyMatch(voters -> voters >= enough);
   }
 }

@@ -29,7 +29,17 @@ public record VoterStatus(
     boolean caughtUp,
     boolean heardAll,
     boolean serving,
+    Agreement agreement,
     SortedMap<Long, Long> digests) {
+  /** How a voter's tree compares with the digest in the last transaction that it applied. */
+  public enum Agreement {
+    SAME,
+    /** It has differed since a leader's first transaction, so either of the two may be wrong. */
+    DISPUTED,
+    /** It began to differ within a term. That is normal for the first moments after a snapshot. */
+    STRAYED
+  }
+
   public static final long NOBODY = -1;
 
   /** The order in which ZooKeeper prefers leaders. */

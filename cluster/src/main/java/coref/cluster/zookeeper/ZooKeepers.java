@@ -1,9 +1,12 @@
 package coref.cluster.zookeeper;
 
+import com.google.common.collect.Lists;
 import coref.cluster.node.NodeConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import org.apache.curator.framework.CuratorFramework;
@@ -11,6 +14,9 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -19,12 +25,7 @@ public final class ZooKeepers {
   /** Longer than an election of ZooKeeper's leader takes, so that sessions outlive one. */
   public static final int SESSION_MILLIS = 10_000;
 
-  /**
-   * For a session that holds up clients while its voter is silent. It moves to another voter after
-   * two thirds of this time.
-   */
-  public static final int SHORT_SESSION_MILLIS = 3_000;
-
+  private static final int SHORT_SESSION_MILLIS = 3_000;
   private static final int CONNECT_MILLIS = 2_000;
 
   /** Sessions get their voters from {@link ServingVoters}. */
@@ -33,11 +34,19 @@ public final class ZooKeepers {
   private ZooKeepers() {}
 
   /**
+   * For a session that holds up clients while its voter is silent. It moves to another voter after
+   * two thirds of this time.
+   */
+  public static int shortSessionMillis(NodeConfig node) {
+    return SHORT_SESSION_MILLIS * node.slack();
+  }
+
+  /**
    * A started client, which may not have connected yet. Its calls fail within seconds when
    * ZooKeeper is out of reach, and are never repeated for the caller.
    */
   public static CuratorFramework connect(NodeConfig node) throws IOException {
-    return connect(node, SESSION_MILLIS, voter -> true);
+    return connect(node, Math.max(SESSION_MILLIS, 2 * shortSessionMillis(node)), voter -> true);
   }
 
   /** The same, for a client that uses only the voters at some places of their list. */
@@ -92,6 +101,25 @@ public final class ZooKeepers {
     } catch (Exception e) {
       throw new IOException("ZooKeeper: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Makes so many reads in each request, since a voter's cost is mostly per request. The result for
+   * a znode that does not exist is a {@link OpResult.ErrorResult}.
+   */
+  public static List<OpResult> readAll(ZooKeeper session, List<Op> reads, int atOnce)
+      throws IOException {
+    List<OpResult> results = new ArrayList<>();
+    for (List<Op> some : Lists.partition(reads, atOnce)) {
+      results.addAll(call(() -> session.multi(some)));
+    }
+    for (OpResult result : results) {
+      if (result instanceof OpResult.ErrorResult error
+          && error.getErr() != Code.NONODE.intValue()) {
+        throw new IOException("ZooKeeper: " + Code.get(error.getErr()));
+      }
+    }
+    return results;
   }
 
   /** Creates an empty znode and its parents, unless it is there. */

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -123,6 +124,30 @@ class ClusterStorageTest extends StorageContract {
     reading.get();
   }
 
+  /** The reader is deaf to its watch, as it is while its session moves to another voter. */
+  @Test
+  void aReaderWhoseZnodeIsDeletedInMidRoundGetsNoLeaseOnTheNextEpoch() throws Exception {
+    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
+    // As a distributor does that has waited the leases out.
+    Callable<Void> overtake =
+        () -> {
+          for (String lease : curator.getChildren().forPath(Leases.ZNODE)) {
+            curator.delete().quietly().forPath(Leases.ZNODE + "/" + lease);
+          }
+          publisher.publish(after(publisher.latest()));
+          return null;
+        };
+    try (InterruptedRounds rounds = new InterruptedRounds(rig.node(0));
+        LatestEpoch reader = new LatestEpoch(rig.node(0), rounds)) {
+      reader.read();
+      rounds.beforeTheNextRead(overtake);
+      Manifest seen = reader.read().manifest();
+
+      publisher.publish(after(seen));
+      assertThat(reader.read().pointer().epoch()).isEqualTo(seen.epoch() + 1);
+    }
+  }
+
   @Test
   void aBlobIsAFileOnItsNodesThatIsRepairedWhenSuspectedAndGoesWithIt() throws Exception {
     byte[] noise = new byte[600_000];
@@ -147,11 +172,12 @@ class ClusterStorageTest extends StorageContract {
   void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
     EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
     Manifest next = after(Rig.retry(publisher::latest));
-    String silent = Leases.newZnode();
+    Duration term = Leases.termOf(rig.node(0)).plusMillis(500);
+    String silent = Leases.newZnode(term);
     ZooKeepers.ensure(curator, silent);
     long began = System.nanoTime();
     publisher.publish(next);
-    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Leases.TERM);
+    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(term);
     Rig.await("the lease to be forgotten", () -> curator.checkExists().forPath(silent) == null);
   }
 

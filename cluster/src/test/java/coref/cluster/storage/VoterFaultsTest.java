@@ -26,6 +26,7 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -55,27 +56,27 @@ class VoterFaultsTest {
     }
   }
 
-  /** Voter 3 catches up by a snapshot, and so never logs a znode. Then it leads an old voter 1. */
+  /**
+   * Voter 3 catches up by a snapshot, and so never logs some znodes. Then it leads two old disks.
+   */
   @Test
   void aLeaderDoesNotPassOnTheGapInItsLog() throws Exception {
     try (Voters voters = new Voters(dir, 3)) {
       ZooKeeper session = voters.session(2);
-      create(session, "/first", 0);
       awaitLoggedByAll(voters, session);
-      voters.kill(1);
-      Path old = dir.resolve("old");
-      new ProcessBuilder("cp", "-a", folder(voters, 1).toString(), old.toString())
-          .start()
-          .waitFor();
-      voters.start(1);
+      for (int id : voters.others(3)) {
+        voters.kill(id);
+        String[] copy = {"cp", "-a", folder(voters, id).toString(), dir + "/old" + id};
+        assertThat(new ProcessBuilder(copy).start().waitFor()).isZero();
+        voters.start(id, "-D" + LearnerHandler.FORCE_SNAP_SYNC + "=true");
+      }
       voters.awaitServing(1, 2, 3);
 
       voters.kill(3);
       // ZooKeeper would send a log only if it is much smaller than the snapshot.
-      for (int i = 0; i < 50; i++) {
+      for (int i = 0; i < 28; i++) {
         create(session, "/missed" + i, 1_000_000);
       }
-      transact(session, MANY_TRANSACTIONS);
       voters.start(3);
       voters.awaitServing(3);
       transact(session, MANY_TRANSACTIONS);
@@ -83,10 +84,11 @@ class VoterFaultsTest {
 
       voters.kill(1);
       voters.kill(2);
-      DurableFiles.deleteTree(folder(voters, 1));
-      Files.move(old, folder(voters, 1));
-      voters.start(1);
-      voters.start(2);
+      for (int id : voters.others(3)) {
+        DurableFiles.deleteTree(folder(voters, id));
+        Files.move(dir.resolve("old" + id), folder(voters, id));
+        voters.start(id);
+      }
       assertThat(has(voters.session(1), "/missed0")).isTrue();
     }
   }

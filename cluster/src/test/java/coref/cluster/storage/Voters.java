@@ -46,10 +46,11 @@ final class Voters implements AutoCloseable {
     return nodes.get(id - 1);
   }
 
-  void start(int id) throws IOException {
+  void start(int id, String... options) throws IOException {
     List<String> command =
         new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx384m"));
     command.addAll(Jvm.options(node(id), "voter"));
+    command.addAll(List.of(options));
     command.addAll(List.of("-cp", Jvm.classPath(), VoterMain.class.getName(), node(id).dir()));
     processes.put(
         id,

@@ -1,5 +1,6 @@
 package coref.cluster.voter;
 
+import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,11 +19,11 @@ class WitnessesTest {
 
   private static VoterStatus voter(long id, long term, long zxid, long leader, boolean caughtUp) {
     return new VoterStatus(
-        id, FIVE, term, zxid, leader, caughtUp, false, caughtUp, new TreeMap<>());
+        id, FIVE, term, zxid, leader, caughtUp, false, caughtUp, SAME, new TreeMap<>());
   }
 
   private static VoterStatus afterRollCall(long id) {
-    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, true, false, new TreeMap<>());
+    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, true, false, SAME, new TreeMap<>());
   }
 
   private static VoterStatus running(long id) {

@@ -1,0 +1,58 @@
+package coref.cluster.voter;
+
+import static coref.cluster.zookeeper.VoterStatus.Agreement.DISPUTED;
+import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.node.Address;
+import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.Agreement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TreeCheckTest {
+  private static final Ensemble FIVE =
+      Ensemble.founders(IntStream.range(0, 5).mapToObj(i -> new Address("h" + i, 100)).toList());
+
+  /** The ids of the voters that end. Each letter is a voter's tree, and voter 1 leads. */
+  private static List<Long> ending(String trees, Agreement ofThoseThatDiffer) {
+    Map<Address, VoterStatus> heard = new HashMap<>();
+    for (int id = 1; id <= trees.length(); id++) {
+      long tree = trees.charAt(id - 1);
+      boolean same = tree == trees.charAt(0);
+      // Each is also ahead of the others at a transaction of its own.
+      var digests = new TreeMap<>(Map.of(16L, tree, 16L + 16 * id, (long) id));
+      Agreement agreement = same ? SAME : ofThoseThatDiffer;
+      heard.put(
+          FIVE.voters().get(id - 1),
+          new VoterStatus(id, FIVE, 1, 0, 1, true, true, same, agreement, digests));
+    }
+    return FIVE.byId().keySet().stream()
+        .filter(id -> TreeCheck.against(FIVE.byId().get(id), FIVE, heard).isPresent())
+        .toList();
+  }
+
+  @Test
+  void aQuorumEndsThoseThatDifferFromItEvenTheLeader() {
+    assertThat(ending("aaaaa", DISPUTED)).isEmpty();
+    assertThat(ending("aabac", DISPUTED)).containsExactly(3L, 5L);
+    assertThat(ending("abbb", DISPUTED)).containsExactly(1L);
+  }
+
+  @Test
+  void withoutAQuorumThatAgreesNoneEnds() {
+    assertThat(ending("aabb", DISPUTED)).isEmpty();
+    assertThat(ending("abbcc", DISPUTED)).isEmpty();
+  }
+
+  @Test
+  void votersThatStrayedTogetherDoNotEndTheirLeader() {
+    assertThat(ending("abbba", STRAYED)).containsExactly(2L, 3L, 4L);
+  }
+}
