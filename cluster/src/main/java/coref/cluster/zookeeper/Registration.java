@@ -42,6 +42,7 @@ public final class Registration implements AutoCloseable {
   private volatile Membership membership;
   private volatile boolean joined;
   private long registeredSession;
+  private int checksOutOfTouch;
 
   public Registration(NodeConfig node) throws IOException {
     this.node = node;
@@ -83,7 +84,10 @@ public final class Registration implements AutoCloseable {
         joined = ZooKeepers.call(this::register);
       } else {
         joined = false;
-        askPeersForVoters();
+        // Seldom in a large cluster: all would ask the voters' nodes, in the middle of an election.
+        if (++checksOutOfTouch % (node.slack() * node.slack()) == 0) {
+          askPeersForVoters();
+        }
       }
     } catch (IOException | RuntimeException e) {
       joined = false;

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.client.HostProvider;
@@ -30,10 +31,17 @@ final class ServingVoters implements HostProvider {
   /** How long to wait for an answer before the next voter is asked as well. */
   private static final long[] PATIENCE_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
 
+  /**
+   * When the leader is lost, all sessions ask at once, on the ports that the election needs too. So
+   * those of a large cluster leave this much between their questions, for each step of its slack.
+   */
+  private static final long PAUSE_MILLIS = 500;
+
   private final NodeConfig node;
   private final Secret secret;
   private final IntPredicate places;
   private Ensemble ensemble;
+  private boolean connectedBefore;
 
   /** Uses only the voters at these places of their list. */
   ServingVoters(NodeConfig node, IntPredicate places) throws IOException {
@@ -48,14 +56,18 @@ final class ServingVoters implements HostProvider {
   public InetSocketAddress next(long spinDelay) {
     List<Address> voters = candidates();
     BlockingQueue<Address> serving = new LinkedBlockingQueue<>();
+    long pause = PAUSE_MILLIS * (node.slack() - 1);
     try {
-      for (int asked = 0; asked < PATIENCE_MILLIS.length; asked++) {
+      if (connectedBefore) {
+        MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(pause + 1));
+      }
+      for (int asked = 0; asked < (pause == 0 ? PATIENCE_MILLIS.length : voters.size()); asked++) {
         Address voter = voters.get(asked % voters.size());
         var unused =
             StatusPort.askSoon(voter, Port.VOTER_STATUS, secret, VoterStatus.class)
                 .thenApply(
                     status -> status.filter(VoterStatus::serving).map(it -> serving.add(voter)));
-        Address found = serving.poll(PATIENCE_MILLIS[asked], MILLISECONDS);
+        Address found = serving.poll(Math.max(PATIENCE_MILLIS[asked], pause), MILLISECONDS);
         if (found != null) {
           return found.socket(Port.VOTER_CLIENT);
         }
@@ -87,7 +99,9 @@ final class ServingVoters implements HostProvider {
   }
 
   @Override
-  public void onConnected() {}
+  public void onConnected() {
+    connectedBefore = true;
+  }
 
   @Override
   public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
