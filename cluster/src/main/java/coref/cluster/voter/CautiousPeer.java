@@ -17,6 +17,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class CautiousPeer extends QuorumPeer {
   private volatile Witnesses rollCall;
 
   private long rollCallNanos;
+  private boolean hasVoted;
 
   /** As of the last change of leader. Null until the disk has been read. */
   private volatile VoterStatus atLastChange;
@@ -127,6 +129,11 @@ final class CautiousPeer extends QuorumPeer {
     return caughtUp && getZabState() == ZabState.DISCOVERY ? GATHER_TICKS : super.getInitLimit();
   }
 
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    return new ImpatientLeader(this, log, getZkDb());
+  }
+
   private void noteLeader(long leader) {
     atLastChange = status(term(), getLastLoggedZxid(), leader);
   }
@@ -177,7 +184,8 @@ final class CautiousPeer extends QuorumPeer {
       }
       if (rollCall == null
           ? heard.enough(waitedLong(startedNanos)) && heard.ofOneMind()
-          : heard.readyAfterRollCall() || waitedLong(rollCallNanos)) {
+          : hasVoted || heard.readyAfterRollCall() || waitedLong(rollCallNanos)) {
+        hasVoted = rollCall != null;
         return;
       }
       if (heard.others().size() != reported) {
