@@ -1,5 +1,7 @@
 package coref.cluster.voter;
 
+import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -92,7 +94,7 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private VoterStatus status(long term, long zxid, long leader) {
-    DigestedTree tree = (DigestedTree) getZkDb().getDataTree();
+    DigestedTree tree = tree();
     boolean level = getZabState() == ZabState.BROADCAST;
     return new VoterStatus(
         getMyId(),
@@ -102,7 +104,7 @@ final class CautiousPeer extends QuorumPeer {
         leader,
         caughtUp,
         rollCall != null,
-        level && (leader == getMyId() || tree.agreement() == VoterStatus.Agreement.SAME),
+        level && (leader == getMyId() || tree.agreement() == SAME),
         tree.agreement(),
         level ? tree.digests() : new TreeMap<>());
   }
@@ -164,6 +166,7 @@ final class CautiousPeer extends QuorumPeer {
       folder.sync();
       awaitWitnesses();
     }
+    standDownIfStrayed();
     Vote vote = election.lookForLeader();
     if (vote == null || trusted || vouchedFor(vote.getId())) {
       return vote;
@@ -172,6 +175,17 @@ final class CautiousPeer extends QuorumPeer {
     setPeerState(ServerState.LOOKING);
     Thread.sleep(ASK_AGAIN_MILLIS);
     return new Vote(getMyId(), atLastChange.zxid(), atLastChange.term());
+  }
+
+  /** Elected, it would hand its tree to every follower that needs a snapshot. */
+  private void standDownIfStrayed() {
+    if (tree().agreement() == STRAYED && witnesses(newestEnsemble(), NOBODY).canDoWithoutSelf()) {
+      folder.setAsideAndHalt("its own log");
+    }
+  }
+
+  private DigestedTree tree() {
+    return (DigestedTree) getZkDb().getDataTree();
   }
 
   private void awaitWitnesses() throws InterruptedException {

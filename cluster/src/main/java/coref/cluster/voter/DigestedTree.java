@@ -41,6 +41,15 @@ final class DigestedTree extends DataTree {
     return super.compareDigest(header, transaction, leaders);
   }
 
+  /** Also called if a snapshot does not match the digest that was saved with it. */
+  @Override
+  public void reportDigestMismatch(long zxid) {
+    if (agreement == Agreement.SAME) {
+      agreement = Agreement.STRAYED;
+    }
+    super.reportDigestMismatch(zxid);
+  }
+
   private void note(long zxid) {
     synchronized (digests) {
       digests.put(zxid, getTreeDigest());

@@ -48,13 +48,7 @@ final class TreeCheck {
     Optional<TreeDigests> outvoting =
         against(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
     if (outvoting.isPresent() && outvoting.get().zxid() > outvotedSince) {
-      LOG.error(
-          "This voter's tree differs from the others': {}. It will copy theirs. Its files are"
-              + " kept in {}: please report this",
-          outvoting.get(),
-          folder.differedPath());
-      folder.setAside();
-      Runtime.getRuntime().halt(1);
+      folder.setAsideAndHalt("the others', in " + outvoting.get());
     }
     outvotedSince = outvoting.map(TreeDigests::zxid).orElse(NEVER);
   }

@@ -14,9 +14,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A voter's files: {@code voter/ID/} in the node's folder. */
 final class VoterFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterFolder.class);
   private static final int SNAPSHOTS_KEPT = 3;
   private static final String DATA = "version-2";
 
@@ -118,14 +121,20 @@ final class VoterFolder {
     PurgeTxnLog.purge(dir.toFile(), dir.toFile(), SNAPSHOTS_KEPT);
   }
 
-  Path differedPath() {
-    return dir.resolve("differed");
-  }
-
   /** In one step, so that the next start finds all of the voter's data or none. */
-  void setAside() throws IOException {
-    DurableFiles.deleteTree(differedPath());
-    Files.move(dir.resolve(DATA), differedPath());
+  void setAsideAndHalt(String differsFrom) {
+    Path kept = dir.resolve("differed");
+    LOG.error(
+        "This voter's tree differs from {}. It will copy the leader's. Its files are kept in {}: please report this",
+        differsFrom,
+        kept);
+    try {
+      DurableFiles.deleteTree(kept);
+      Files.move(dir.resolve(DATA), kept);
+    } catch (IOException e) {
+      LOG.error("Could not move the voter's files: check the disk", e);
+    }
+    Runtime.getRuntime().halt(1);
   }
 
   void delete() throws IOException {

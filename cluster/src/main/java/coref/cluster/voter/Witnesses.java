@@ -1,5 +1,6 @@
 package coref.cluster.voter;
 
+import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -74,6 +75,12 @@ record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others) {
   boolean readyAfterRollCall() {
     return others.stream().anyMatch(VoterStatus::caughtUp)
         || (absent() == 0 && others.stream().allMatch(VoterStatus::heardAll));
+  }
+
+  /** Whether this voter's disk can go: all that it acknowledged is in the sound tree of another. */
+  boolean canDoWithoutSelf() {
+    return others.stream().filter(it -> it.term() > 0 && it.agreement() == SAME).count()
+        >= needed();
   }
 
   private int needed() {

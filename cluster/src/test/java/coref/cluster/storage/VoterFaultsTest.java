@@ -14,7 +14,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +22,13 @@ import java.util.stream.Stream;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.txn.DeleteTxn;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -94,31 +96,32 @@ class VoterFaultsTest {
   }
 
   @Test
-  void aVoterWithAWrongTreeEndsAndCopiesTheOthersEvenIfItLeads() throws Exception {
+  void aVoterWhoseTreeDiffersFromTheOthersEndsAndCopiesTheirs() throws Exception {
     try (Voters voters = new Voters(dir, 3)) {
       ZooKeeper session = voters.session(2);
       create(session, "/kept", 0);
-      // Of voters that are level, the one with the highest id is elected.
-      for (int wrong : new int[] {1, 3}) {
-        voters.awaitServing(1, 2, 3);
-        awaitLoggedByAll(voters, session);
-        for (int id = 1; id <= 3; id++) {
-          voters.kill(id);
-        }
-        dropFromDisk(folder(voters, wrong).toFile(), "/kept");
-        for (int id = 1; id <= 3; id++) {
-          voters.start(id);
-        }
-        Rig.await(
-            "voter " + wrong + " to end",
-            () -> {
-              transact(session, 20);
-              return !voters.runs(wrong);
-            });
-        voters.start(wrong);
-        assertThat(has(voters.session(wrong), "/kept")).isTrue();
-        assertThat(Arrays.stream(voters.others(wrong))).allMatch(voters::runs);
-      }
+      restartAll(
+          voters,
+          session,
+          1,
+          // As a transaction, so that the snapshot gets the digest of the wrong tree.
+          (tree, last) ->
+              tree.processTxn(new TxnHeader(0, 0, last, 0, OpCode.delete), new DeleteTxn("/kept")));
+      voters.awaitAny(voter -> voter.id() == 1 && voter.caughtUp());
+
+      assertEndsAndIsRepaired(voters, session, 1);
+    }
+  }
+
+  /** Of voters that are level, the one with the highest id would be elected. */
+  @Test
+  void aVoterWhoseTreeDiffersFromItsOwnLogDoesNotLead() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      ZooKeeper session = voters.session(2);
+      create(session, "/kept", 0);
+      restartAll(voters, session, 3, (tree, last) -> tree.deleteNode("/kept", last));
+
+      assertEndsAndIsRepaired(voters, session, 3);
     }
   }
 
@@ -187,15 +190,43 @@ class VoterFaultsTest {
     }
   }
 
-  /** Leaves a snapshot that has the right last transaction, and lacks the znode. */
-  private static void dropFromDisk(File folder, String znode) throws Exception {
+  private interface Damage {
+    void apply(DataTree tree, long lastZxid) throws KeeperException;
+  }
+
+  /** One of them starts from a snapshot with the right last transaction and a damaged tree. */
+  private static void restartAll(Voters voters, ZooKeeper session, int wrong, Damage damage)
+      throws Exception {
+    awaitLoggedByAll(voters, session);
+    for (int id = 1; id <= 3; id++) {
+      voters.kill(id);
+    }
+    File folder = folder(voters, wrong).toFile();
     FileTxnSnapLog files = new FileTxnSnapLog(folder, folder);
     DataTree tree = new DataTree();
     ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
-    long last = files.restore(tree, sessions, (header, transaction, digest) -> {});
-    tree.deleteNode(znode, last);
+    damage.apply(tree, files.restore(tree, sessions, (header, transaction, digest) -> {}));
     files.save(tree, sessions, /* syncSnap= */ true);
     files.close();
+    for (int id = 1; id <= 3; id++) {
+      voters.start(id);
+    }
+  }
+
+  private static void assertEndsAndIsRepaired(Voters voters, ZooKeeper session, int wrong)
+      throws Exception {
+    Rig.await(
+        "voter " + wrong + " to end",
+        () -> {
+          if (voters.runs(wrong)) {
+            transact(session, 20);
+          }
+          return !voters.runs(wrong);
+        });
+    voters.start(wrong);
+    for (int id = 1; id <= 3; id++) {
+      assertThat(has(voters.session(id), "/kept")).as("voter %d", id).isTrue();
+    }
   }
 
   private static Path folder(Voters voters, int id) {

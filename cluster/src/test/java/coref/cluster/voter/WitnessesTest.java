@@ -1,6 +1,7 @@
 package coref.cluster.voter;
 
 import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +77,14 @@ class WitnessesTest {
     assertThat(heard(empty(2), three[0], three[1], three[2]).readyAfterRollCall()).isFalse();
     assertThat(heard(afterRollCall(2), three[0], three[1], three[2]).readyAfterRollCall()).isTrue();
     assertThat(heard(running(5)).readyAfterRollCall()).isTrue();
+  }
+
+  @Test
+  void aDiskCanGoOnlyIfThreeOthersHaveSoundTrees() {
+    var strayed =
+        new VoterStatus(3, FIVE, 3, 30, NOBODY, false, true, false, STRAYED, new TreeMap<>());
+    assertThat(heard(restarted(3), restarted(4), running(5)).canDoWithoutSelf()).isTrue();
+    assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDoWithoutSelf()).isFalse();
   }
 
   @Test
