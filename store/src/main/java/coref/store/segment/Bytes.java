@@ -13,6 +13,24 @@ interface Bytes {
    */
   byte[] copy(long from, int count);
 
+  /** Some of the bytes, and the offset of the first. Nobody may change them. */
+  record Window(byte[] bytes, long from) {
+    static final Window NONE = new Window(new byte[0], 0);
+
+    long end() {
+      return from + bytes.length;
+    }
+
+    boolean holds(long start, long end) {
+      return from <= start && end <= end();
+    }
+  }
+
+  /** At least these bytes. */
+  default Window window(long from, int count) {
+    return new Window(copy(from, count), from);
+  }
+
   static Bytes wrap(byte[] bytes) {
     return new Bytes() {
       @Override
@@ -24,6 +42,12 @@ interface Bytes {
       public byte[] copy(long from, int count) {
         requireWithin(from, count);
         return Arrays.copyOfRange(bytes, (int) from, (int) from + count);
+      }
+
+      @Override
+      public Window window(long from, int count) {
+        requireWithin(from, count);
+        return new Window(bytes, 0);
       }
     };
   }

@@ -59,10 +59,6 @@ final class RowBlock implements Row {
     return new RowBlock(bytes, rowEnd, end, key);
   }
 
-  int size() {
-    return bytes.length;
-  }
-
   boolean next() {
     if (rowEnd == end) {
       return false;

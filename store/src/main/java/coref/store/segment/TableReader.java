@@ -1,5 +1,8 @@
 package coref.store.segment;
 
+import coref.store.segment.Bytes.Window;
+import java.util.Objects;
+import java.lang.ref.WeakReference;
 import com.github.luben.zstd.ZstdDictDecompress;
 import coref.inference.stage.Table;
 import java.lang.ref.SoftReference;
@@ -10,10 +13,13 @@ import java.util.Optional;
  * go bad long after it was opened.
  */
 final class TableReader {
-  /** A scan reads twice as much each time, up to this. */
+  /** Reads that follow each other closely grow, up to this. */
   private static final int MOST_READ_AHEAD = 64 << 10;
 
-  private static final int LARGEST_KEPT = 8 << 10;
+  private static final int GROWTH = 4;
+
+  /** Copying so many bytes costs as much as a read, even of a file that is cached. */
+  private static final int CLOSE = 8 << 10;
 
   private final Bytes bytes;
   private final TableHeader header;
@@ -23,10 +29,16 @@ final class TableReader {
   /** Loaded at the first read. Soft, so that more segments never need more heap. */
   private volatile SoftReference<TableIndex> loaded = new SoftReference<>(null);
 
-  /** Stages look keys up in ascending order, so the next is often in the same block. */
-  private volatile Recent recent = new Recent(0, null);
+  /**
+   * Stages look keys up in ascending order, and a day's are a few blocks apart, so the next is
+   * often in what was read for the last. Weak, since a node has thousands of tables.
+   */
+  private volatile WeakReference<Place> recent = new WeakReference<>(Place.NONE);
 
-  private record Recent(int number, RowBlock start) {}
+  /** A block before its first row, and the stored bytes that it came from. */
+  private record Place(Window window, int number, RowBlock start) {
+    static final Place NONE = new Place(Window.NONE, 0, null);
+  }
 
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
@@ -44,7 +56,7 @@ final class TableReader {
     if (!index.mayHold(key)) {
       return null;
     }
-    RowBlock block = blockAt(index, index.find(key));
+    RowBlock block = lookUp(index, index.find(key)).start.copy();
     while (block.next() && block.key() <= key) {
       if (block.key() == key) {
         return block;
@@ -90,26 +102,39 @@ final class TableReader {
     return index;
   }
 
-  private RowBlock blockAt(TableIndex index, int number) {
-    Recent last = recent;
+  private Place lookUp(TableIndex index, int number) {
+    Place last = Objects.requireNonNullElse(recent.get(), Place.NONE);
     if (last.number == number) {
-      return last.start.copy();
+      return last;
     }
-    RowBlock block = open(index, number, read(index, number, number), 0);
-    if (block.size() <= LARGEST_KEPT) {
-      recent = new Recent(number, block.copy());
+    try {
+      Place place = move(last, index, number, header.index());
+      recent = new WeakReference<>(place);
+      return place;
+    } catch (CorruptSegmentException e) {
+      // The read will be repeated on a fresh copy.
+      recent.clear();
+      throw e;
     }
-    return block;
   }
 
-  private byte[] read(TableIndex index, int firstBlock, int lastBlock) {
-    long start = index.end(firstBlock - 1);
-    return bytes.copy(start, (int) (index.end(lastBlock) - start));
+  /** Goes to a block, and reads ahead no further than {@code limit}. */
+  private Place move(Place last, TableIndex index, int number, long limit) {
+    long start = index.end(number - 1);
+    long end = index.end(number);
+    Window window = last.window;
+    if (!window.holds(start, end)) {
+      boolean close = window.from() <= start && start < window.end() + CLOSE;
+      long ahead = close ? Math.min(MOST_READ_AHEAD, (long) GROWTH * window.bytes().length) : 0;
+      window = bytes.window(start, (int) (Math.max(end, Math.min(limit, start + ahead)) - start));
+    }
+    return new Place(window, number, open(index, number, window));
   }
 
-  /** Checks the block that was read into {@code stored}, from this offset on. */
-  private RowBlock open(TableIndex index, int number, byte[] stored, int from) {
-    int to = from + (int) (index.end(number) - index.end(number - 1)) - Integer.BYTES;
+  private RowBlock open(TableIndex index, int number, Window window) {
+    byte[] stored = window.bytes();
+    int from = (int) (index.end(number - 1) - window.from());
+    int to = (int) (index.end(number) - window.from()) - Integer.BYTES;
     if (!RowBlock.isIntact(stored, from, to)) {
       throw new CorruptSegmentException(
           "block " + number + " of " + header.table().name() + " fails its check");
@@ -127,13 +152,8 @@ final class TableReader {
     private final long last;
     private TableIndex index;
     private int finalBlock;
-    private int number;
+    private Place place;
     private RowBlock block;
-
-    /** Some blocks as they are stored, and their offset in the file. */
-    private byte[] ahead = {};
-
-    private long aheadStart;
 
     Cursor(long first, long last) {
       this.first = first;
@@ -148,13 +168,13 @@ final class TableReader {
         }
         index = index();
         finalBlock = index.find(last);
-        enter(index.find(first));
+        enter(lookUp(index, index.find(first)));
       } else if (block.key() >= last) {
         return false;
       }
       do {
         if (!block.next()) {
-          enter(number + 1);
+          enterNext();
           block.next();
         }
       } while (block.key() < first);
@@ -168,22 +188,16 @@ final class TableReader {
           && !index().mayHold(group);
     }
 
-    private void enter(int next) {
-      if (next > finalBlock) {
+    private void enterNext() {
+      if (place.number >= finalBlock) {
         throw new CorruptSegmentException(header.table().name() + " ends before its last key");
       }
-      long start = index.end(next - 1);
-      if (start >= aheadStart + ahead.length) {
-        long limit = start + Math.min(MOST_READ_AHEAD, 2L * ahead.length);
-        int upTo = next;
-        while (upTo < finalBlock && index.end(upTo + 1) <= limit) {
-          upTo++;
-        }
-        ahead = read(index, next, upTo);
-        aheadStart = start;
-      }
-      block = open(index, next, ahead, (int) (start - aheadStart));
-      number = next;
+      enter(move(place, index, place.number + 1, index.end(finalBlock)));
+    }
+
+    private void enter(Place next) {
+      place = next;
+      block = next.start.copy();
     }
 
     @Override
