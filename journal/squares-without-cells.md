@@ -47,7 +47,7 @@ which at seven queries a second on each gateway would have put ZooKeeper into ne
   lists the bookies every 2 s: about 1 MB/s at 300 nodes, and 10 at 1,000.
 - If *all* nodes restart at once, each bookie reads every ledger's metadata. The cluster serves meanwhile, but ZooKeeper would be busy for minutes.
 - A gateway ends up connected to every shard server. That is a few hundred idle sockets on each node.
-- The whole manifest is one znode, kept for the retention. It would reach ZooKeeper's limit of 16 MB at about 8,000 shards, and
+- The whole manifest is one znode, kept for the retention. It would reach ZooKeeper's limit of 16 MB at about 6,000 shards (extrapolated), and
   the voters' heaps much sooner if epochs are short.
 
 What ZooKeeper and the distributor really bore, up to 128 nodes, is in [scale.csv](../bench/results/scale.csv).

@@ -1,5 +1,6 @@
 package coref.store.epoch;
 
+import java.util.HashMap;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -21,22 +22,18 @@ import java.util.UUID;
 record MeasureRoom() implements Stage {
   private static final long THIS_PROCESS = UUID.randomUUID().getLeastSignificantBits();
 
-  private record Disk(long process, long room) {}
-
   /**
-   * The bytes that three quarters of the shards have to themselves. The others do not count, since
-   * bookies and tasks pass over a node that is full.
+   * A shard's part of the room, if all nodes had what three quarters of them have. The others do
+   * not count, since bookies and tasks pass over a node that is full.
    */
   static long forEachShard(Workers workers) {
-    List<Disk> disks =
-        workers.run(new MeasureRoom()).notes().stream()
-            .map(ByteReader::new)
-            .map(in -> new Disk(in.fixed64(), in.varint()))
-            .toList();
-    Map<Long, Long> sharers = disks.stream().collect(groupingBy(Disk::process, counting()));
-    long[] rooms =
-        disks.stream().mapToLong(disk -> disk.room / sharers.get(disk.process)).sorted().toArray();
-    return rooms[rooms.length / 4];
+    Map<Long, Long> byProcess = new HashMap<>();
+    for (byte[] note : workers.run(new MeasureRoom()).notes()) {
+      ByteReader in = new ByteReader(note);
+      byProcess.put(in.fixed64(), in.varint());
+    }
+    List<Long> rooms = byProcess.values().stream().sorted().toList();
+    return rooms.get(rooms.size() / 4) * rooms.size() / workers.sharding().shards();
   }
 
   @Override
