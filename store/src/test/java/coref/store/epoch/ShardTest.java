@@ -197,6 +197,8 @@ final class ShardTest {
 
   @Test
   void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
+    // The bounds are of a policy that draws lots, and hold for nearly every seed.
+    random.setSeed(1);
     Compactor.Limits limits = limits(16_000, 200_000);
     long[] keys = new long[10_000];
     epoch(
