@@ -1,5 +1,11 @@
 package coref.store.epoch;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Arrays;
 import coref.inference.stage.Table;
 import coref.store.segment.RowCursor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -9,10 +15,17 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
-/** The rows and tombstones that the running stage has written to one table. */
+/**
+ * The rows and tombstones that the running stage has written to one table. Most stages go through
+ * their keys in ascending order, and then it is a plain list.
+ */
 final class TableBuffer {
   private final Table table;
-  private final Long2ObjectOpenHashMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
+  private final LongArrayList keys = new LongArrayList();
+  private final List<byte[]> rows = new ArrayList<>();
+
+  /** Each key's place in the lists, kept only once they are out of order. */
+  private Long2IntOpenHashMap places;
 
   /** Kept only from the first scan on: most stages never scan what they write. */
   private LongSortedSet order;
@@ -26,32 +39,59 @@ final class TableBuffer {
   }
 
   void put(long key, byte[] row) {
-    if (rows.put(key, row) == null && order != null) {
+    int place = placeOf(key);
+    if (place >= 0) {
+      rows.set(place, row);
+      return;
+    }
+    if (places == null && !isPastTheEnd(key)) {
+      places = new Long2IntOpenHashMap(keys.size());
+      places.defaultReturnValue(-1);
+      for (int i = 0; i < keys.size(); i++) {
+        places.put(keys.getLong(i), i);
+      }
+    }
+    if (places != null) {
+      places.put(key, keys.size());
+    }
+    if (order != null) {
       order.add(key);
     }
+    keys.add(key);
+    rows.add(row);
   }
 
   byte[] get(long key) {
-    return rows.get(key);
+    int place = placeOf(key);
+    return place < 0 ? null : rows.get(place);
+  }
+
+  /** Negative if it has none. */
+  private int placeOf(long key) {
+    if (places != null) {
+      return places.get(key);
+    }
+    return isPastTheEnd(key) ? -1 : Arrays.binarySearch(keys.elements(), 0, keys.size(), key);
+  }
+
+  private boolean isPastTheEnd(long key) {
+    return keys.isEmpty() || key > keys.getLong(keys.size() - 1);
   }
 
   RowCursor cursor(long first, long last) {
     if (order == null) {
-      order = new LongAVLTreeSet(rows.keySet());
+      order = new LongAVLTreeSet(keys);
     }
-    return cursor(order.iterator(Math.max(0, first) - 1), last);
-  }
-
-  private RowCursor cursor(LongIterator keys, long last) {
+    LongIterator wanted = order.iterator(Math.max(0, first) - 1);
     return new RowCursor() {
       private long key;
 
       @Override
       public boolean next() {
-        if (!keys.hasNext()) {
+        if (!wanted.hasNext()) {
           return false;
         }
-        key = keys.nextLong();
+        key = wanted.nextLong();
         return key <= last;
       }
 
@@ -62,14 +102,34 @@ final class TableBuffer {
 
       @Override
       public byte[] row() {
-        return rows.get(key);
+        return get(key);
       }
     };
   }
 
   RowCursor all() {
-    long[] keys = rows.keySet().toLongArray();
-    LongArrays.radixSort(keys);
-    return cursor(LongIterators.wrap(keys), Long.MAX_VALUE);
+    long[] sorted = keys.toLongArray();
+    long[] sources = LongStream.range(0, sorted.length).toArray();
+    if (places != null) {
+      LongArrays.radixSort(sorted, sources);
+    }
+    return new RowCursor() {
+      private int at = -1;
+
+      @Override
+      public boolean next() {
+        return ++at < sorted.length;
+      }
+
+      @Override
+      public long key() {
+        return sorted[at];
+      }
+
+      @Override
+      public byte[] row() {
+        return rows.get((int) sources[at]);
+      }
+    };
   }
 }

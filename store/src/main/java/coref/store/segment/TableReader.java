@@ -36,8 +36,33 @@ final class TableReader {
   private volatile WeakReference<Place> recent = new WeakReference<>(Place.NONE);
 
   /** A block before its first row, and the stored bytes that it came from. */
-  private record Place(Window window, int number, RowBlock start) {
+  private static final class Place {
     static final Place NONE = new Place(Window.NONE, 0, null);
+
+    final Window window;
+    final int number;
+    final RowBlock start;
+
+    /** Where the last look-up in it stopped. Nobody moves that on. */
+    volatile RowBlock reached;
+
+    Place(Window window, int number, RowBlock start) {
+      this.window = window;
+      this.number = number;
+      this.start = start;
+    }
+
+    Row find(long key) {
+      RowBlock last = reached;
+      RowBlock block = (last != null && last.key() < key ? last : start).copy();
+      while (block.next()) {
+        if (block.key() >= key) {
+          reached = block;
+          return block.key() == key ? block : null;
+        }
+      }
+      return null;
+    }
   }
 
   TableReader(Bytes bytes, TableHeader header) {
@@ -53,16 +78,7 @@ final class TableReader {
       return null;
     }
     TableIndex index = index();
-    if (!index.mayHold(key)) {
-      return null;
-    }
-    RowBlock block = lookUp(index, index.find(key)).start.copy();
-    while (block.next() && block.key() <= key) {
-      if (block.key() == key) {
-        return block;
-      }
-    }
-    return null;
+    return index.mayHold(key) ? lookUp(index, index.find(key)).find(key) : null;
   }
 
   RowCursor cursor(long first, long last) {
