@@ -20,11 +20,12 @@ So room for what has been acknowledged must never be given to anything else.
 
 ## What we built
 
-- **Gateways** acknowledge one mention for each 12 KiB of their disk beyond the last 512 MiB, and then answer 429. That now holds for a single request too, and in `coref serve`.
+- **Gateways** acknowledge one mention for each 10 KiB of their disk beyond the last 512 MiB, and then answer 429. That now holds for a single request too, and in `coref serve`.
 - **An epoch measures** the disks in a stage of its own (`MeasureRoom`), at most every ten seconds. The distributor's own disk had stood for all. The fullest quarter
   does not count, or one node with a foreign file on its disk would stop compaction everywhere.
 - **`Rations`** sets aside the cut's need. Half of the rest goes to the refit's slice, if it fits, and then to compaction. The other half is for what gateways accept meanwhile.
-- **A refit waits** without its slice, and keeps the earlier ones up to date. After three minutes without room, or five failures of one slice, it is given up and its files are freed.
+- **A refit waits** without its slice, and keeps the earlier ones up to date. After three minutes in which it would not have fitted even alone, or five failures of one slice, it is given up and its files are freed.
+  (We first counted the minutes in which mentions took its room too, and a load on half-empty disks gave its refit up.)
 - **A failed attempt** is repeated without the slice and with half the compaction, whatever the cause. We did not try to tell a full disk from other failures: it can arrive as
   too few bookies, a timeout, or an executor that has died.
 - **A nearly full cluster compacts** with all the room it has, and goes on doing so in empty epochs until no garbage is left. Otherwise one that refuses mentions would have no epochs, and keep its garbage.
@@ -33,5 +34,5 @@ So room for what has been acknowledged must never be given to anything else.
 
 ## Limits
 
-The 12 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. A cut that needs far more, on a disk that is nearly full, or a foreign
+The 10 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. An epoch of a load took 7. A cut that needs far more, on a disk that is nearly full, or a foreign
 file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.

@@ -20,7 +20,7 @@ public final class DiskReserve {
   private static final long COMPACTION_BYTES = 128 << 20;
 
   /** What a mention takes until its epoch is old: mail, and three copies of what it rewrites. */
-  public static final long BYTES_PER_MENTION = 12 << 10;
+  public static final long BYTES_PER_MENTION = 10 << 10;
 
   private DiskReserve() {}
 

@@ -1,5 +1,6 @@
 package coref.store.epoch;
 
+import java.util.Objects;
 import coref.inference.rounds.RefitRoom;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
@@ -58,7 +59,7 @@ final class Rations {
   private final LongSupplier clock;
   private long room;
   private long measuredAt;
-  private long refitFittedAt;
+  private Long noRoomSince;
   private long builtAt;
   private int failures;
   private int failedSlices;
@@ -69,8 +70,7 @@ final class Rations {
   Rations(int copies, LongSupplier clock) {
     this.copies = copies;
     this.clock = clock;
-    refitFittedAt = clock.getAsLong();
-    measuredAt = refitFittedAt - MEASURE_EVERY.toNanos();
+    measuredAt = clock.getAsLong() - MEASURE_EVERY.toNanos();
   }
 
   /** Runs before the first stage of an attempt. */
@@ -86,11 +86,9 @@ final class Rations {
         isUnderWay(refit)
             ? base.resolution().mentions() / shards / refit.slice().of() * SLICE_BYTES_PER_MENTION
             : 0;
-    boolean fits =
-        isUnderWay(refit)
-            ? slice <= spare / 2
-            : REFIT_ROOM * onDisk(base, Family::isGeneration) <= spare;
-    RefitRoom verdict = judge(refit, fits);
+    double wanted = isUnderWay(refit) ? 2.0 * slice : REFIT_ROOM * onDisk(base, Family::isGeneration);
+    refitFits = wanted <= spare;
+    RefitRoom verdict = judge(refit, wanted <= room);
     long left = spare / 2 - (verdict == RefitRoom.ENOUGH ? slice : 0);
     return new Ration(
         verdict,
@@ -98,20 +96,20 @@ final class Rations {
         room < CRAMPED * onDisk(base, family -> true));
   }
 
-  private RefitRoom judge(Refit refit, boolean fits) {
-    if (refitFits) {
-      refitFittedAt = clock.getAsLong();
-    }
-    refitFits = fits;
-    if (fits ? failedSlices < MOST_FAILED_SLICES : !hasPassed(PATIENCE, refitFittedAt)) {
-      return fits && failures == 0 ? RefitRoom.ENOUGH : RefitRoom.NOT_YET;
+  /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
+  private RefitRoom judge(Refit refit, boolean fitsAlone) {
+    long now = clock.getAsLong();
+    noRoomSince = fitsAlone ? null : Objects.requireNonNullElse(noRoomSince, now);
+    boolean hopeless = noRoomSince != null && hasPassed(PATIENCE, noRoomSince);
+    if (!hopeless && failedSlices < MOST_FAILED_SLICES) {
+      return refitFits && failures == 0 ? RefitRoom.ENOUGH : RefitRoom.NOT_YET;
     }
     if (refit != null) {
       LOG.warn(
           "The refit is given up: {}",
-          fits
-              ? "its epochs fail"
-              : "the disks have no room for it. Add nodes, and ask for another");
+          hopeless
+              ? "the disks have no room for it. Add nodes, and ask for another"
+              : "its epochs fail");
     }
     return RefitRoom.NONE;
   }
@@ -156,7 +154,7 @@ final class Rations {
     Refit refit = base.resolution().refit();
     boolean needsRoom =
         refit != null && refit.phase() != Phase.DUE && refit.phase() != Phase.TRYING;
-    return base.resolution().settled() ? untidy && collected : refitFits || !needsRoom || collected;
+    return base.resolution().settled() ? untidy && collected : noRoomSince == null || !needsRoom || collected;
   }
 
   private boolean hasPassed(Duration time, long since) {
