@@ -37,6 +37,9 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Compactor {
+  /** Disks are cramped if their room is less than this share of what the snapshot takes. */
+  public static final double CRAMPED = 0.15;
+
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
 
@@ -77,9 +80,15 @@ public final class Compactor {
       this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, false);
     }
 
-    public Limits within(long room, boolean cramped) {
-      double garbage = cramped ? mostGarbage / 2 : mostGarbage;
-      return new Limits(Math.min(youngBytes, room), fileBytes, ratio, garbage, room, cramped);
+    /**
+     * The fuller the disk, the less garbage is borne, down to half.
+     *
+     * @param slack the room on the disks, as a share of what the snapshot takes
+     */
+    public Limits within(long room, double slack) {
+      double garbage = mostGarbage * Math.max(0.5, Math.min(1, slack));
+      return new Limits(
+          Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED);
     }
   }
 

@@ -160,7 +160,7 @@ final class EpochBuilder {
         site.host(
             () -> resolver.resolve(pipeline, base.epoch() + 1, base.resolution(), source, refit));
     Compactor.Limits limits =
-        Compactor.Limits.DEFAULT.within(ration.mergedBytes() / FAMILIES_AT_ONCE, ration.cramped());
+        Compactor.Limits.DEFAULT.within(ration.mergedBytes() / FAMILIES_AT_ONCE, ration.slack());
     Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, limits));
     List<List<Segment>> stacks = WriteSegments.stacks(written);
     if (stacks.size() != base.segments().size()) {

@@ -1,9 +1,5 @@
 package coref.store.epoch;
 
-import java.util.HashMap;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
@@ -11,6 +7,7 @@ import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

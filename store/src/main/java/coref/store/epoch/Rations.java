@@ -1,6 +1,5 @@
 package coref.store.epoch;
 
-import java.util.Objects;
 import coref.inference.rounds.RefitRoom;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
@@ -9,8 +8,10 @@ import coref.store.DiskReserve;
 import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Segment;
+import coref.store.compaction.Compactor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -45,15 +46,13 @@ final class Rations {
   /** For each byte of the generation in use, before a refit may begin. */
   private static final double REFIT_ROOM = 1.5;
 
-  /** A shard that has less room than this share of its size tolerates little garbage. */
-  private static final double CRAMPED = 0.15;
-
   /**
    * What an epoch may do besides taking its mentions in.
    *
    * @param mergedBytes how much compaction may write for each shard, in one copy
+   * @param slack the room on the disks, as a share of what the snapshot takes
    */
-  record Ration(RefitRoom refit, long mergedBytes, boolean cramped) {}
+  record Ration(RefitRoom refit, long mergedBytes, double slack) {}
 
   private final int copies;
   private final LongSupplier clock;
@@ -86,14 +85,15 @@ final class Rations {
         isUnderWay(refit)
             ? base.resolution().mentions() / shards / refit.slice().of() * SLICE_BYTES_PER_MENTION
             : 0;
-    double wanted = isUnderWay(refit) ? 2.0 * slice : REFIT_ROOM * onDisk(base, Family::isGeneration);
+    double wanted =
+        isUnderWay(refit) ? 2.0 * slice : REFIT_ROOM * onDisk(base, Family::isGeneration);
     refitFits = wanted <= spare;
     RefitRoom verdict = judge(refit, wanted <= room);
     long left = spare / 2 - (verdict == RefitRoom.ENOUGH ? slice : 0);
     return new Ration(
         verdict,
         (left >> Math.min(failures, Long.SIZE - 1)) / copies,
-        room < CRAMPED * onDisk(base, family -> true));
+        room / (onDisk(base, family -> true) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
@@ -140,7 +140,7 @@ final class Rations {
   void built(Ration ration, boolean wrote) {
     failures = 0;
     failedSlices = ration.refit == RefitRoom.NOT_YET ? failedSlices : 0;
-    untidy = ration.cramped && wrote;
+    untidy = ration.slack < Compactor.CRAMPED && wrote;
     builtAt = clock.getAsLong();
   }
 
@@ -154,7 +154,9 @@ final class Rations {
     Refit refit = base.resolution().refit();
     boolean needsRoom =
         refit != null && refit.phase() != Phase.DUE && refit.phase() != Phase.TRYING;
-    return base.resolution().settled() ? untidy && collected : noRoomSince == null || !needsRoom || collected;
+    return base.resolution().settled()
+        ? untidy && collected
+        : noRoomSince == null || !needsRoom || collected;
   }
 
   private boolean hasPassed(Duration time, long since) {

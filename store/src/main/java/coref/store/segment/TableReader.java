@@ -1,11 +1,11 @@
 package coref.store.segment;
 
-import coref.store.segment.Bytes.Window;
-import java.util.Objects;
-import java.lang.ref.WeakReference;
 import com.github.luben.zstd.ZstdDictDecompress;
 import coref.inference.stage.Table;
+import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
