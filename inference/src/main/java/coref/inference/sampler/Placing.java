@@ -13,8 +13,17 @@ record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
   /** A place that wins by less than this may lose once more mentions have come. */
   private static final long MARGIN = 4L * Model.NAT;
 
-  /** Proposes the place of a part that stands alone, unless it is in doubt. */
-  boolean propose(int part, Move move) {
+  /** How clear a part's place is. */
+  enum Prospect {
+    /** The move to it has been set. */
+    OBVIOUS,
+    DOUBTFUL,
+    /** No entity so far suits it. */
+    NONE
+  }
+
+  /** Looks for the place of a part that stands alone. */
+  Prospect propose(int part, Move move) {
     Summary summary = entities.entityOf(part).summary;
     Entity best = null;
     long most = 0;
@@ -28,10 +37,10 @@ record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
         best = place;
       }
     }
-    boolean obvious = most - second >= MARGIN;
-    if (obvious) {
-      move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
+    if (most - second < MARGIN) {
+      return best == null ? Prospect.NONE : Prospect.DOUBTFUL;
     }
-    return obvious;
+    move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
+    return Prospect.OBVIOUS;
   }
 }

@@ -72,23 +72,22 @@ public final class Sampler {
       anneal();
       return;
     }
-    IntList doubtful = IntArrayList.of(0);
+    IntList founders = IntArrayList.of(0);
+    IntList doubtful = new IntArrayList();
     for (int part = 1; part < entities.parts(); part++) {
-      if (placing.propose(part, move)) {
-        make();
-      } else {
-        doubtful.add(part);
+      switch (placing.propose(part, move)) {
+        case OBVIOUS -> make();
+        case DOUBTFUL -> doubtful.add(part);
+        case NONE -> founders.add(part);
       }
     }
-    // Each entity began with one of those.
+    founders.forEach(part -> agenda.formed(entities.entityOf(part)));
     doubtful.forEach(part -> agenda.formed(entities.entityOf(part)));
-    if (entities.count() > 1) {
-      for (int left = tactics.sweeps(); left > 0; left--) {
-        double temperature = temperature(left);
-        doubtful.forEach(part -> visit(part, temperature));
-      }
-      doubtful.forEach(agenda::arrived);
+    for (int left = tactics.sweeps(); left > 0; left--) {
+      double temperature = temperature(left);
+      doubtful.forEach(part -> visit(part, temperature));
     }
+    doubtful.forEach(agenda::arrived);
   }
 
   /** Visits every part at each of the falling temperatures, and leaves all of them to settle. */

@@ -32,8 +32,11 @@ public record Keys(
     DATE,
     VALUE;
 
+    /** Odd, so that no bit of a hash is lost, and more than there are kinds for both types. */
+    private static final long KINDS = 17;
+
     long key(long first, long second, Weights weights) {
-      return Hashes.of(Hashes.of(2L * ordinal() + (weights.person() ? 0 : 1), first), second);
+      return Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second);
     }
   }
 

@@ -14,6 +14,9 @@ final class Memo {
 
   private final Value[] values = new Value[VALUES];
 
+  /** Theirs. Asking a value that is about to be replaced would miss the cache. */
+  private final long[] fingerprints = new long[VALUES];
+
   /** In threes: a value's fingerprint, its leader's, and their link under the kind of value. */
   private final long[] links = new long[3 * LINKS];
 
@@ -26,7 +29,8 @@ final class Memo {
   /** An equal value that was seen lately, or else this one. */
   Value intern(Value value) {
     int at = (int) value.fingerprint & (VALUES - 1);
-    if (!value.equals(values[at])) {
+    if (fingerprints[at] != value.fingerprint || values[at] == null) {
+      fingerprints[at] = value.fingerprint;
       values[at] = value;
     }
     return values[at];

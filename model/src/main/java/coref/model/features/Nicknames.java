@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,10 +12,14 @@ public final class Nicknames {
   private static final Map<String, Set<String>> OTHERS = new HashMap<>();
   private static final Map<String, String> FORMAL = new HashMap<>();
 
+  /** By {@link #mark}: whether any listed name has it. Most words are ruled out without hashing. */
+  private static final BitSet MARKS = new BitSet();
+
   static {
     for (List<String> line : WordList.lines("nicknames.txt")) {
       for (String name : line) {
         OTHERS.computeIfAbsent(name, n -> new HashSet<>()).addAll(line);
+        MARKS.set(mark(name));
         FORMAL.putIfAbsent(name, line.get(0));
       }
     }
@@ -23,11 +28,11 @@ public final class Nicknames {
   private Nicknames() {}
 
   public static boolean isKnown(String name) {
-    return OTHERS.containsKey(name);
+    return MARKS.get(mark(name)) && OTHERS.containsKey(name);
   }
 
   public static boolean related(String one, String other) {
-    Set<String> others = OTHERS.get(one);
+    Set<String> others = MARKS.get(mark(one)) && MARKS.get(mark(other)) ? OTHERS.get(one) : null;
     return others != null && others.contains(other);
   }
 
@@ -43,6 +48,13 @@ public final class Nicknames {
 
   /** A formal name that this may be short for, or else itself. */
   public static String formal(String name) {
-    return FORMAL.getOrDefault(name, name);
+    return MARKS.get(mark(name)) ? FORMAL.getOrDefault(name, name) : name;
+  }
+
+  private static int mark(String name) {
+    int length = name.length();
+    return length == 0
+        ? 0
+        : (name.charAt(0) & 31) << 9 | (name.charAt(length - 1) & 31) << 4 | (length & 15);
   }
 }
