@@ -5,33 +5,51 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How long each node has lately taken to answer. A node is slow while it computes, and most of all
- * when the others are idle because they wait for it. What is known fades, so that a node that was
- * slow is soon tried again.
+ * How long nodes have lately taken to answer, in nanoseconds. A node is slow while it computes, and
+ * stands out when the others are idle because they wait for it. What is known fades, so that a node
+ * that was slow is soon tried again.
  */
 final class Delays {
-  /** What a message costs at any node. Differences that are much smaller decide nothing. */
-  private static final double LEAST_NANOS = (double) Duration.ofMillis(2).toNanos();
+  private static final double LEAST_COST = (double) Duration.ofMillis(1).toNanos();
+  private static final double FADING = (double) Duration.ofMillis(500).toNanos();
 
-  private static final double FADING_NANOS = (double) Duration.ofMillis(500).toNanos();
-  private static final double WEIGHT_OF_THE_NEWEST = 0.2;
+  private static final class Mean {
+    private final double weightOfTheNewest;
+    private double nanos;
+    private long at;
 
-  private record Mean(double nanos, long at) {}
+    Mean(double weightOfTheNewest) {
+      this.weightOfTheNewest = weightOfTheNewest;
+    }
 
-  private final Map<String, Mean> means = new HashMap<>();
+    void add(long delay, long now) {
+      nanos = (1 - weightOfTheNewest) * at(now) + weightOfTheNewest * (double) delay;
+      at = now;
+    }
+
+    double at(long now) {
+      return nanos == 0 ? 0 : nanos * Math.exp((double) (at - now) / FADING);
+    }
+  }
+
+  private final Mean ofAll = new Mean(0.02);
+  private final Map<String, Mean> ofEach = new HashMap<>();
 
   void answered(String node, long asked, long now) {
-    double mean = meanOf(node, now);
-    means.put(node, new Mean(mean + WEIGHT_OF_THE_NEWEST * (now - asked - mean), now));
+    ofAll.add(now - asked, now);
+    meanOf(node).add(now - asked, now);
   }
 
-  /** What it costs to ask the node, for comparing it with others. */
+  long usual(long now) {
+    return (long) ofAll.at(now);
+  }
+
+  /** What it costs to ask the node. A difference counts for less when all nodes are slow. */
   double cost(String node, long now) {
-    return LEAST_NANOS + meanOf(node, now);
+    return LEAST_COST + ofAll.at(now) + meanOf(node).at(now);
   }
 
-  private double meanOf(String node, long now) {
-    Mean mean = means.get(node);
-    return mean == null ? 0 : mean.nanos * Math.exp((mean.at - now) / FADING_NANOS);
+  private Mean meanOf(String node) {
+    return ofEach.computeIfAbsent(node, first -> new Mean(0.2));
   }
 }

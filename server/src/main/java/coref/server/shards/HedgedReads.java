@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.server.BusyException;
 import coref.server.EventLoop;
-import coref.server.Gatherer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +24,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A message costs more than the reads in it. So reads that begin together go first to as few
  * nodes as will do: this one, then the one that holds the most of the rest for its {@linkplain
- * Delays delay}, and so on.
+ * Delays delay}, and so on. Reads are gathered for as long as an answer usually takes: not at all
+ * where that is quick, and long enough to share messages where cores are full.
  */
 public final class HedgedReads {
   /**
@@ -38,6 +38,8 @@ public final class HedgedReads {
 
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
+
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(20);
 
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
   private static final int FORGIVING_PART = 25;
@@ -78,7 +80,7 @@ public final class HedgedReads {
   public HedgedReads(EventLoop loop, String self, Duration suspicion, LongSupplier nanoClock) {
     this.clock = nanoClock;
     this.self = self;
-    this.beginning = new Gatherer<>(loop, this::begin);
+    this.beginning = new Gatherer<>(loop, clock, this::pause, this::begin);
     this.loop = loop;
     this.suspicion = suspicion;
   }
@@ -88,6 +90,10 @@ public final class HedgedReads {
     Race race = new Race(new ArrayList<>(nodes), patience, attempt);
     beginning.add(race);
     return race.result;
+  }
+
+  private long pause() {
+    return Math.min(delays.usual(clock.getAsLong()), LONGEST_PAUSE.toNanos());
   }
 
   private void begin(List<Race> races) {
