@@ -45,9 +45,9 @@ public final class Compactor {
 
   /**
    * A file keeps its room until the last of its slices is merged, and slices are merged in turn. So
-   * a delta of rows that get replaced is written in files this many times smaller.
+   * a large delta of rows that get replaced is written in files of about this share of it.
    */
-  private static final int DELTA_FILE_SHARE = 3;
+  private static final double DELTA_FILE_SHARE = 1.0 / 3;
 
   /** Young segments are merged more eagerly than old ones, since that costs little. */
   private static final double YOUNG_RATIO = 2.5;
@@ -56,7 +56,7 @@ public final class Compactor {
   private static final int OVERDUE = 7;
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
-  private static final int RECORD_PATIENCE = 3;
+  private static final int RECORD_PATIENCE = 8;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
@@ -81,12 +81,12 @@ public final class Compactor {
     }
 
     /**
-     * The fuller the disk, the less garbage is borne, down to half.
+     * The emptier the disks, the more garbage is borne: from half of the usual to twice.
      *
      * @param slack the room on the disks, as a share of what the snapshot takes
      */
     public Limits within(long room, double slack) {
-      double garbage = mostGarbage * Math.max(0.5, Math.min(1, slack));
+      double garbage = mostGarbage * Math.max(0.5, Math.min(2, slack));
       return new Limits(
           Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED);
     }
@@ -213,7 +213,9 @@ public final class Compactor {
 
   /** Joins neighbouring slices, for as long as their part of the delta fits a file. */
   private List<Slice> files(List<Layer> delta, List<Slice> slices) {
-    long most = limits.fileBytes / (family == Family.RECORD ? 1 : DELTA_FILE_SHARE);
+    double share = family == Family.RECORD ? 1 : DELTA_FILE_SHARE;
+    double most =
+        Math.min(limits.fileBytes, share * Math.max(limits.fileBytes, whole.bytesOf(delta)));
     List<Slice> files = new ArrayList<>();
     for (Slice slice : slices) {
       int end = files.size() - 1;
