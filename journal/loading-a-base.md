@@ -59,7 +59,7 @@ What we built:
 Gateways counted the epoch under way as backlog, so the next one could not arrive until it was published. Now they take two epochs' worth, and the log is cut as soon as one is full. We had
 [rejected that](backpressure-and-waiting.md) because an epoch that is repeated would be twice as large. But a cut can already be taken in passes, so such an epoch takes two.
 
-On eight nodes this gained nothing that we could measure: 1.65 million in 78 + 12 s before, and 1.75 million in 97 s after, single runs on machines that vary by more. Their cores, not the client, were the limit in those 12 s.
+On eight nodes this gained nothing that we could measure: 1.65 million in 78 + 12 s before, and 1.75 million in 97 s after, single runs on machines that vary by more.
 It stays because the gap grows with the cluster when the feeds do not: one client of two cores needs four times as long to fill an epoch of 32 nodes.
 
 A late epoch sent 6 KB over the network for each mention, and the log was a tenth of that, so its entries are now compressed. A feed that keeps getting 429 resends its whole body each time, so it now waits up to 4 s.

@@ -156,7 +156,7 @@ final class Refitting {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
     RefitRoom room = models.roomForRefit();
-    if (room == RefitRoom.NONE) {
+    if (room == RefitRoom.NONE && state.refit != null && state.refit.needsRoom()) {
       return giveUp(workers, state);
     }
     boolean advancing = room == RefitRoom.ENOUGH;
@@ -221,19 +221,18 @@ final class Refitting {
     return fitted.join();
   }
 
+  /** Either way the old model counts as tried, so that a refit without room is not begun daily. */
   private State judge(State state) {
     Trial trial = takeTrial();
     Fitted old = state.model;
     boolean ofItsSize =
         old.madeFor() <= surveyed.mentions && surveyed.mentions < GROWTH * old.madeFor();
-    if (!ofItsSize || trial.isWorthRescoring()) {
-      fitting = CompletableFuture.completedFuture(trial);
-      return state.with(FITTING);
-    }
-    Fitted kept =
+    boolean stays = ofItsSize && !trial.isWorthRescoring();
+    fitting = stays ? null : CompletableFuture.completedFuture(trial);
+    Fitted tried =
         new Fitted(
             old.version(), old.address(), surveyed.mentions, surveyed.companies, old.madeFor());
-    return new State(kept, state.generation, state.score, null);
+    return new State(tried, state.generation, state.score, stays ? null : FITTING);
   }
 
   /** Unless it is advancing, it only keeps the earlier slices up to date. */

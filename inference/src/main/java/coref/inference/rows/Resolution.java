@@ -53,7 +53,12 @@ public record Resolution(
    * @param slice the next to rescore or to review; while due, the quiet epochs so far
    * @param score of what has been rescored
    */
-  public record Refit(Phase phase, Fitted model, Slice slice, long score) implements Serializable {}
+  public record Refit(Phase phase, Fitted model, Slice slice, long score) implements Serializable {
+    /** A trial writes nothing. */
+    public boolean needsRoom() {
+      return phase != Phase.DUE && phase != Phase.TRYING;
+    }
+  }
 
   /** The steps of a refit, in order. The old model is in use until the rescoring is complete. */
   public enum Phase {

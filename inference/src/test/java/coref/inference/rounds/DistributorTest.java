@@ -100,6 +100,15 @@ final class DistributorTest {
       Resolution next = advance(distributor, workers, first, List.of(), true);
       assertThat(next.model()).isEqualTo(first.model());
       assertThat(next.settled()).isTrue();
+
+      // A trial needs no room, so a model that is outgrown is still put to one.
+      next = advance(distributor, workers, next, people.mentions("a", 6000, 2500), false);
+      next = advance(distributor, workers, next, people.mentions("b", 6000, 2500), false);
+      while (!next.settled()) {
+        next = advance(distributor, workers, next, List.of(), false);
+      }
+      assertThat(next.model().corpusSize()).isEqualTo(23_000);
+      assertThat(next.model().version()).isEqualTo(first.model().version());
     }
   }
 

@@ -104,7 +104,7 @@ final class Rations {
     if (!hopeless && failedSlices < MOST_FAILED_SLICES) {
       return refitFits && failures == 0 ? RefitRoom.ENOUGH : RefitRoom.NOT_YET;
     }
-    if (refit != null) {
+    if (refit != null && refit.needsRoom()) {
       LOG.warn(
           "The refit is given up: {}",
           hopeless
@@ -152,8 +152,7 @@ final class Rations {
   boolean isWorthAnEpoch(Manifest base) {
     boolean collected = hasPassed(COLLECTION, builtAt);
     Refit refit = base.resolution().refit();
-    boolean needsRoom =
-        refit != null && refit.phase() != Phase.DUE && refit.phase() != Phase.TRYING;
+    boolean needsRoom = refit != null && refit.needsRoom();
     return base.resolution().settled()
         ? untidy && collected
         : noRoomSince == null || !needsRoom || collected;
