@@ -23,7 +23,7 @@ So room for what has been acknowledged must never be given to anything else.
 - **Gateways** acknowledge one mention for each 10 KiB of their disk beyond the last 512 MiB, and then answer 429. That now holds for a single request too, and in `coref serve`.
 - **An epoch measures** the disks in a stage of its own (`MeasureRoom`), at most every ten seconds. The distributor's own disk had stood for all. The fullest quarter
   does not count, or one node with a foreign file on its disk would stop compaction everywhere.
-- **`Rations`** sets aside the cut's need. Half of the rest goes to the refit's slice, if it fits, and then to compaction. The other half is for what gateways accept meanwhile.
+- **`Rations`** sets aside the cut's need. The refit's slice may take half of the rest; the other half is for what gateways accept meanwhile. Compaction gets all that is left.
 - **A refit waits** without its slice, and keeps the earlier ones up to date. After three minutes in which it would not have fitted even alone, or five failures of one slice, it is given up and its files are freed.
   (We first counted the minutes in which mentions took its room too, and a load on half-empty disks gave its refit up.)
 - **A failed attempt** is repeated without the slice and with half the compaction, whatever the cause. We did not try to tell a full disk from other failures: it can arrive as
@@ -31,6 +31,11 @@ So room for what has been acknowledged must never be given to anything else.
 - **A nearly full cluster compacts** with all the room it has, and goes on doing so in empty epochs until no garbage is left. Otherwise one that refuses mentions would have no epochs, and keep its garbage.
 
 `FullDiskTest` fills a simulated disk during a refit. With the refit made to go on regardless, as it did, both its cases fail ten attempts out of ten for want of space.
+
+## What we got wrong
+
+At first the cut was set aside at the gateways' own rate, and compaction got half of the rest. On four real nodes, gateways then filled the room and left it nothing: from 2.7 million mentions a
+node on, the load merged hardly at all, and the garbage took the room that merging needed. Nothing failed, but a disk reached 6.5 GiB. The cut is now counted at the 7 KiB that we measured, so three tenths are always left.
 
 ## Limits
 

@@ -19,8 +19,8 @@ public final class DiskReserve {
   /** Mentions leave this much to compaction, so that a full disk can be rid of its garbage. */
   private static final long COMPACTION_BYTES = 128 << 20;
 
-  /** What a mention takes until its epoch is old: mail, and three copies of what it rewrites. */
-  public static final long BYTES_PER_MENTION = 10 << 10;
+  /** What a mention takes until its epoch is old, with its share of the compaction. */
+  private static final long BYTES_PER_MENTION = 10 << 10;
 
   private DiskReserve() {}
 

@@ -21,9 +21,10 @@ import org.slf4j.LoggerFactory;
  * Shares out the room on the disks, so that epochs keep coming however little there is.
  *
  * <p>Acknowledged mentions come first, and gateways acknowledge only {@linkplain
- * DiskReserve#mentionsThatFit as many as fit}. A refit and compaction can wait, and together get
- * half of what is left: the other half is for the mentions that arrive meanwhile. The sizes are
- * estimates, so each failed attempt halves that share, and the next leaves the refit out.
+ * DiskReserve#mentionsThatFit as many as fit}. A refit may take half of what is left, since the
+ * other half is for the mentions that arrive meanwhile. Compaction gets the rest, and gives it
+ * back. The sizes are estimates, so each failed attempt halves its share, and the next leaves the
+ * refit out.
  */
 final class Rations {
   private static final Logger LOG = LoggerFactory.getLogger(Rations.class);
@@ -39,6 +40,12 @@ final class Rations {
 
   /** Epochs that are shorter than this hardly change the disks, and are spared the stage. */
   private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
+
+  /**
+   * A mention's mail, and three copies of what it writes. Gateways allow for more, so that
+   * compaction has room under the heaviest ingest.
+   */
+  private static final long BYTES_PER_MENTION = 7 << 10;
 
   /** For each mention of a refit's slice: its mail, and the copies of its new rows. */
   private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
@@ -79,7 +86,7 @@ final class Rations {
       measuredAt = clock.getAsLong();
     }
     int shards = base.sharding().shards();
-    long spare = Math.max(0, room - mentions * DiskReserve.BYTES_PER_MENTION / shards);
+    long spare = Math.max(0, room - mentions * BYTES_PER_MENTION / shards);
     Refit refit = base.resolution().refit();
     long slice =
         isUnderWay(refit)
@@ -89,7 +96,7 @@ final class Rations {
         isUnderWay(refit) ? 2.0 * slice : REFIT_ROOM * onDisk(base, Family::isGeneration);
     refitFits = wanted <= spare;
     RefitRoom verdict = judge(refit, wanted <= room);
-    long left = spare / 2 - (verdict == RefitRoom.ENOUGH ? slice : 0);
+    long left = spare - (verdict == RefitRoom.ENOUGH ? slice : 0);
     return new Ration(
         verdict,
         (left >> Math.min(failures, Long.SIZE - 1)) / copies,
