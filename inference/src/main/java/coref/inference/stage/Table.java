@@ -21,7 +21,17 @@ public record Table(int id, String name, Kind kind) implements Serializable {
     PACKED,
     /** Read by short scans, which are cheapest within one {@linkplain #GROUP_BITS group}. */
     GROUPED,
+    /** The same, and mostly words. */
+    GROUPED_TEXT,
     /** Notes from one stage to a later one, gone when the epoch ends. */
-    SCRATCH
+    SCRATCH;
+
+    public boolean isText() {
+      return this == TEXT || this == GROUPED_TEXT;
+    }
+
+    public boolean isGrouped() {
+      return this == GROUPED || this == GROUPED_TEXT;
+    }
   }
 }

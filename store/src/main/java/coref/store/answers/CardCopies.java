@@ -15,7 +15,7 @@ import coref.model.Mention;
  * that go without a copy.
  */
 final class CardCopies {
-  static final Table TABLE = new Table(41, "copies", Table.Kind.PACKED);
+  static final Table TABLE = new Table(41, "copies", Table.Kind.TEXT);
 
   private static final int COPIES = 35;
   private static final int ANCHOR_BITS = 29;

@@ -21,7 +21,7 @@ import java.util.Set;
  * <p>A row is the {@link NameEntry}s with one key: nearly always one.
  */
 final class NameIndex {
-  static final Table TABLE = new Table(35, "names", Table.Kind.GROUPED);
+  static final Table TABLE = new Table(35, "names", Table.Kind.GROUPED_TEXT);
 
   /** The most rows that one scan reads. Past it, near misses of a very common name go unseen. */
   private static final int SCAN_ROWS = 2048;

@@ -28,8 +28,7 @@ record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements La
   /** As it will be in a segment, where text takes about half. */
   @Override
   public long bytes(int table, long first, long last) {
-    boolean text =
-        tables.stream().anyMatch(held -> held.id() == table && held.kind() == Table.Kind.TEXT);
+    boolean text = tables.stream().anyMatch(held -> held.id() == table && held.kind().isText());
     return writes.bytes(table, first, last) / (text ? 2 : 1);
   }
 }

@@ -165,7 +165,7 @@ public final class LayerStack implements Rows {
       if (table.kind() != Table.Kind.SCRATCH) {
         boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
         RowCursor rows = cursor(table, first, last, hidesOlder);
-        boolean patched = hidesOlder && table.kind() != Table.Kind.TEXT;
+        boolean patched = hidesOlder && !table.kind().isText();
         writer.write(table, patched ? new Patching(table, rows, older) : rows);
       }
     }

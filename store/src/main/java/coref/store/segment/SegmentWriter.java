@@ -49,7 +49,7 @@ public final class SegmentWriter {
 
   /** Writes all of a table's rows and tombstones. */
   public void write(Table table, RowCursor rows) throws IOException {
-    boolean compressed = compressText && table.kind() == Table.Kind.TEXT;
+    boolean compressed = compressText && table.kind().isText();
     Optional<byte[]> dictionary = Optional.ofNullable(borrowed.get(table.id()));
     try (TableWriter writer = new TableWriter(out, table, compressed, dictionary)) {
       while (rows.next()) {

@@ -1,7 +1,6 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdDictDecompress;
-import coref.inference.stage.Table;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
@@ -199,7 +198,7 @@ final class TableReader {
 
     private boolean lacksGroup() {
       long group = KeyFilter.groupOf(first);
-      return header.table().kind() == Table.Kind.GROUPED
+      return header.table().kind().isGrouped()
           && group == KeyFilter.groupOf(last)
           && !index().mayHold(group);
     }

@@ -58,7 +58,8 @@ final class TableWriter implements AutoCloseable {
               + "; expected non-negative keys in ascending order");
     }
     // A large row gets a block of its own, so that reading its neighbours does not copy it.
-    int limit = compressed ? COMPRESSED_BLOCK_BYTES : PLAIN_BLOCK_BYTES;
+    int limit =
+        compressed && !table.kind().isGrouped() ? COMPRESSED_BLOCK_BYTES : PLAIN_BLOCK_BYTES;
     if (block.size() > 0 && block.size() + row.length > limit) {
       seal();
     }
@@ -74,7 +75,7 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
-    if (table.kind() == Table.Kind.GROUPED) {
+    if (table.kind().isGrouped()) {
       KeyFilter.addGroups(keys);
     }
     for (int word : KeyFilter.build(keys)) {

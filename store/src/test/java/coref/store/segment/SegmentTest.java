@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 final class SegmentTest {
   static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
+  static final Table GROUPED = new Table(1, "grouped", Table.Kind.GROUPED_TEXT);
   static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
 
   private final Random random = Seeds.random();
@@ -116,6 +117,36 @@ final class SegmentTest {
         }
       }
     }
+  }
+
+  @Test
+  void aScanOfAGroupFindsItsRowsAndReadsNoBlockWithoutAny() throws IOException {
+    long within = (1L << Table.GROUP_BITS) - 1;
+    LongSupplier evenGroups =
+        () -> 2L * random.nextInt(50) << Table.GROUP_BITS | (uniform() & within);
+    NavigableMap<Long, byte[]> rows = rows(400, evenGroups);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, true);
+    writer.write(GROUPED, cursor(rows));
+    writer.finish();
+    SegmentReader reader = SegmentReader.of(out.toByteArray());
+    for (long first = 0; first < 100L << Table.GROUP_BITS; first += within + 1) {
+      assertThat(show(reader.cursor(GROUPED.id(), first, first + within)))
+          .isEqualTo(show(cursor(rows.subMap(first, true, first + within, true))));
+    }
+
+    // One block with groups 0 and 2, and then a wrong byte in it.
+    out.reset();
+    writer = new SegmentWriter(out, true);
+    writer.write(
+        GROUPED, cursor(new TreeMap<>(Map.of(0L, new byte[1], 2 * (within + 1), new byte[1]))));
+    writer.finish();
+    byte[] damaged = out.toByteArray();
+    damaged[Long.BYTES + Integer.BYTES] ^= 1;
+    SegmentReader unread = SegmentReader.of(damaged);
+    assertThat(show(unread.cursor(GROUPED.id(), within + 1, 2 * within + 1))).isEmpty();
+    assertThatThrownBy(() -> show(unread.cursor(GROUPED.id(), 0, within)))
+        .isInstanceOf(CorruptSegmentException.class);
   }
 
   @Test
