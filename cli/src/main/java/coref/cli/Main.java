@@ -1,6 +1,7 @@
 package coref.cli;
 
 import coref.model.BadInputException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -11,8 +12,9 @@ import picocli.CommandLine.ScopeType;
     description = "Decides which mentions in public records name the same person or company.",
     mixinStandardHelpOptions = true,
     version = "coref 0.1.0",
-    scope = ScopeType.INHERIT,
-    subcommands = {
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private static final List<Class<?>> COMMANDS = List.of(
       DemoCommand.class,
       GenerateCommand.class,
       ResolveCommand.class,
@@ -29,17 +31,24 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       TokenCommand.class,
       BenchCommand.class,
-      CommandLine.HelpCommand.class,
-    })
-public final class Main {
+      CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
+  /** Setting up every command takes a second, so it has only the one that the arguments name. */
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0]))
+            .filter(command -> command != CommandLine.HelpCommand.class)
+            .toList();
+    CommandLine main = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
+    return main
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, parsed) -> report(failure, command));

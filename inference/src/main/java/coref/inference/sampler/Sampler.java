@@ -6,6 +6,7 @@ import coref.inference.sampler.OwnedEntities.Entity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -60,9 +61,13 @@ public final class Sampler {
 
   /** New mentions, each alone, in the order for {@link #place}: the most telling first. */
   public static List<Whole> lineUp(List<Part> mentions) {
-    List<Whole> alone = new ArrayList<>(mentions.size());
-    mentions.forEach(mention -> alone.add(Whole.of(mention)));
-    alone.sort((one, other) -> other.summary().telling() - one.summary().telling());
+    long[] order = new long[mentions.size()];
+    Arrays.setAll(order, i -> (long) -mentions.get(i).summary().telling() << Integer.SIZE | i);
+    Arrays.sort(order);
+    List<Whole> alone = new ArrayList<>(order.length);
+    for (long entry : order) {
+      alone.add(Whole.of(mentions.get((int) entry)));
+    }
     return alone;
   }
 

@@ -1,6 +1,7 @@
 package coref.model.fitting;
 
 import coref.model.factors.FieldWeights;
+import coref.model.features.Features;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -23,6 +24,9 @@ final class FieldFit {
 
   /** A field that is less steady than this counts for less. */
   private static final double TRUSTED = 0.4;
+
+  /** A mention's name as a hash, and its fields, each with its number and its rarest token. */
+  private record Holder(int name, Field[] fields, int[] numbers, long[] rarest) {}
 
   private final Census census;
   private final Map<String, Integer> numbers = new HashMap<>();
@@ -106,35 +110,47 @@ final class FieldFit {
 
   /** Among differently named entities that share a value, which other fields agree as well. */
   private void countAgreements(List<List<Observation>> entities) {
-    Long2ObjectMap<Observation> lastHolder = new Long2ObjectOpenHashMap<>();
+    Long2ObjectMap<Holder> lastHolder = new Long2ObjectOpenHashMap<>();
     for (List<Observation> entity : entities) {
-      Observation one = entity.get(0);
-      for (Field field : one.features().fields()) {
-        if (field.shape() == Field.Shape.TEXT) {
-          continue;
-        }
-        Observation other = lastHolder.put(rarest(field), one);
-        if (other != null
-            && !other.features().name().words().equals(one.features().name().words())) {
-          countAgreements(one, other, number(field));
+      Holder one = holder(entity.get(0).features());
+      for (int f = 0; f < one.fields.length; f++) {
+        if (one.fields[f].shape() != Field.Shape.TEXT) {
+          Holder other = lastHolder.put(one.rarest[f], one);
+          if (other != null && other.name != one.name) {
+            countAgreements(one, other, one.numbers[f]);
+          }
         }
       }
     }
   }
 
-  private void countAgreements(Observation one, Observation other, int shared) {
-    for (Field mine : one.features().fields()) {
-      for (Field theirs : other.features().fields()) {
-        if (mine.key().equals(theirs.key())) {
-          int number = number(mine);
+  private Holder holder(Features features) {
+    Field[] fields = features.fields().toArray(new Field[0]);
+    int[] numbered = new int[fields.length];
+    long[] rarest = new long[fields.length];
+    for (int f = 0; f < fields.length; f++) {
+      numbered[f] = number(fields[f]);
+      rarest[f] = rarest(fields[f]);
+    }
+    return new Holder(features.name().words().hashCode(), fields, numbered, rarest);
+  }
+
+  private void countAgreements(Holder one, Holder other, int shared) {
+    for (int mine = 0; mine < one.numbers.length; mine++) {
+      int number = one.numbers[mine];
+      for (int theirs = 0; theirs < other.numbers.length; theirs++) {
+        if (number == other.numbers[theirs]) {
           pairs[number][shared]++;
-          agreeing[number][shared] += theirs.has(rarest(mine)) ? 1 : 0;
+          agreeing[number][shared] += other.fields[theirs].has(one.rarest[mine]) ? 1 : 0;
         }
       }
     }
   }
 
   private long rarest(Field field) {
+    if (field.tokens().length == 1) {
+      return field.tokens()[0];
+    }
     long rarest = 0;
     double highest = -1;
     for (long token : field.tokens()) {
