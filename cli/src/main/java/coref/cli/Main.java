@@ -14,24 +14,25 @@ import picocli.CommandLine.ScopeType;
     version = "coref 0.1.0",
     scope = ScopeType.INHERIT)
 public final class Main {
-  private static final List<Class<?>> COMMANDS = List.of(
-      DemoCommand.class,
-      GenerateCommand.class,
-      ResolveCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      AblateCommand.class,
-      EvaluateCommand.class,
-      EvaluateSharesCommand.class,
-      VerifyCommand.class,
-      ServeCommand.class,
-      IngestCommand.class,
-      SearchCommand.class,
-      StatusCommand.class,
-      ExportCommand.class,
-      TokenCommand.class,
-      BenchCommand.class,
-      CommandLine.HelpCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          GenerateCommand.class,
+          ResolveCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          AblateCommand.class,
+          EvaluateCommand.class,
+          EvaluateSharesCommand.class,
+          VerifyCommand.class,
+          ServeCommand.class,
+          IngestCommand.class,
+          SearchCommand.class,
+          StatusCommand.class,
+          ExportCommand.class,
+          TokenCommand.class,
+          BenchCommand.class,
+          CommandLine.HelpCommand.class);
 
   private Main() {}
 
@@ -43,13 +44,14 @@ public final class Main {
   static CommandLine commandLine(String... args) {
     List<Class<?>> named =
         COMMANDS.stream()
-            .filter(command -> args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0]))
+            .filter(
+                command ->
+                    args.length > 0 && command.getAnnotation(Command.class).name().equals(args[0]))
             .filter(command -> command != CommandLine.HelpCommand.class)
             .toList();
     CommandLine main = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
-    return main
-        .setExpandAtFiles(false)
+    return main.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, command, parsed) -> report(failure, command));
   }
