@@ -50,8 +50,10 @@ final class Bursts {
   /** How long to wait for the feeds that the last epoch kept out. */
   private long retryMillis;
 
-  /** How long the log has grown unwatched during an epoch of a steady feed, or zero. */
-  private Duration steadyFor = Duration.ZERO;
+  /**
+   * How long the log has grown unwatched during the last epoch; zero once the loop has been idle.
+   */
+  private Duration unwatchedFor = Duration.ZERO;
 
   Bursts(IngestLog log, Duration window, Settings search) {
     this.log = log;
@@ -64,13 +66,13 @@ final class Bursts {
    * second or so. The longer it took, the likelier there are some, and the less a wait matters.
    */
   void published(Duration epoch) {
-    steadyFor = wasBurst ? Duration.ZERO : epoch;
+    unwatchedFor = epoch;
     long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
     retryMillis = wasBurst ? Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()) : 0;
   }
 
   void idle() {
-    steadyFor = Duration.ZERO;
+    unwatchedFor = Duration.ZERO;
     retryMillis = 0;
   }
 
@@ -98,10 +100,11 @@ final class Bursts {
       return cut;
     }
     MILLISECONDS.sleep(retryMillis);
-    long unwatched = steadyFor.dividedBy(window);
+    long unwatched = unwatchedFor.dividedBy(window);
     long steady = (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
+    boolean goesOn = unwatched > 0 && !wasBurst;
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
-    int wanted = wasBurst ? QUIET_WINDOWS : unwatched > 0 ? 0 : FIRST_WINDOWS;
+    int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;
     int flooded = 0;
     for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS + flooded; windows++) {
       Thread.sleep(window.toMillis());

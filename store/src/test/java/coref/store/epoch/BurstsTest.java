@@ -57,6 +57,16 @@ class BurstsTest {
   }
 
   @Test
+  void aSteadyFeedStopsWaitingSoonAfterABurst() throws Exception {
+    Bursts bursts = over(LongStream.generate(() -> 300));
+    taken(bursts, 50_000);
+    bursts.published(WINDOW.multipliedBy(20));
+    taken(bursts, 6_000);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+  }
+
+  @Test
   void aBurstThatBeganDuringAnEpochIsWaitedFor() throws Exception {
     Bursts bursts = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
     taken(bursts, 1);
