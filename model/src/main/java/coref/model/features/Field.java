@@ -24,11 +24,11 @@ public record Field(String key, Shape shape, long[] tokens) {
   }
 
   static long token(String key, long hash, boolean whole) {
-    return (Hashes.of(0, hash) << 1 | (whole ? 1 : 0)) ^ salt(key);
+    return ((Hashes.of(0, hash) << 1) | (whole ? 1 : 0)) ^ salt(key);
   }
 
   private static long salt(String key) {
-    return key.hashCode() * 0x9E3779B97F4A7C15L << 1;
+    return (key.hashCode() * 0x9E3779B97F4A7C15L) << 1;
   }
 
   /** What a token stands for, under whatever key: one source's employer is another's prose. */
