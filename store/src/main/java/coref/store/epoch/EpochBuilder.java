@@ -61,7 +61,7 @@ final class EpochBuilder {
       Settings search,
       Function<Models, Resolver> resolver,
       LongSupplier clock) {
-    this.rations = new Rations(site.storage().blobs().copies(), clock);
+    this.rations = new Rations(site.storage().blobs().copies(), site.segments().room(), clock);
     this.site = site;
     this.factory = factory;
     this.search = search;

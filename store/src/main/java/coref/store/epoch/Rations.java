@@ -50,6 +50,9 @@ final class Rations {
   /** For each mention of a refit's slice: its mail, and the copies of its new rows. */
   private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
 
+  /** A node that has room for fewer may be refusing every request. */
+  private static final long FEW_MENTIONS = 50_000;
+
   /** For each byte of the generation in use, before a refit may begin. */
   private static final double REFIT_ROOM = 1.5;
 
@@ -72,11 +75,16 @@ final class Rations {
   private boolean refitFits = true;
   private boolean untidy;
 
-  /** The clock is monotonic, in nanoseconds. */
-  Rations(int copies, LongSupplier clock) {
+  /**
+   * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
+   * @param clock monotonic, in nanoseconds
+   */
+  Rations(int copies, long ownRoom, LongSupplier clock) {
     this.copies = copies;
     this.clock = clock;
-    measuredAt = clock.getAsLong() - MEASURE_EVERY.toNanos();
+    untidy = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
+    builtAt = clock.getAsLong();
+    measuredAt = builtAt - MEASURE_EVERY.toNanos();
   }
 
   /** Runs before the first stage of an attempt. */
