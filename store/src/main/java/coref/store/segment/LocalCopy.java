@@ -123,10 +123,10 @@ final class LocalCopy implements Bytes {
 
   /** Nobody may be reading, now or later. */
   synchronized void close() {
-    closed = true;
-    if (reader != null) {
+    if (reader != null && !closed) {
       reader.close();
     }
+    closed = true;
     if (file != null) {
       file.close();
     }

@@ -91,7 +91,7 @@ public final class SegmentReader implements Layer {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
   }
 
-  /** Frees the dictionaries. Nobody may be reading, now or later. */
+  /** Gives up the dictionaries, once. Nobody may be reading, now or later. */
   void close() {
     tables.forEach(table -> readers[table.id()].close());
   }

@@ -25,6 +25,12 @@ record TableHeader(
     return index - start + indexBytes + dictionary.length;
   }
 
+  /** With an equal dictionary in place of its own. */
+  TableHeader sharing(byte[] equal) {
+    return new TableHeader(
+        table, firstKey, lastKey, start, blocks, index, indexBytes, indexChecksum, equal);
+  }
+
   void writeTo(ByteWriter out) {
     out.varint(table.id()).string(table.name()).string(table.kind().name());
     out.varint(firstKey).varint(lastKey).varint(start).varint(blocks);

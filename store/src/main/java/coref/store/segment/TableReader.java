@@ -1,6 +1,5 @@
 package coref.store.segment;
 
-import com.github.luben.zstd.ZstdDictDecompress;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
@@ -22,8 +21,9 @@ final class TableReader {
 
   private final Bytes bytes;
   private final TableHeader header;
-  private final ZstdDictDecompress decompressor;
-  private final boolean trained;
+
+  /** Null unless the blocks are compressed. */
+  private final TextDictionary dictionary;
 
   /** Loaded at the first read. Soft, so that more segments never need more heap. */
   private volatile SoftReference<TableIndex> loaded = new SoftReference<>(null);
@@ -66,10 +66,9 @@ final class TableReader {
 
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
-    this.header = header;
-    byte[] dictionary = TextCodec.unpack(header.dictionary());
-    this.decompressor = dictionary.length == 0 ? null : new ZstdDictDecompress(dictionary);
-    this.trained = TextCodec.isTrained(dictionary);
+    this.dictionary =
+        header.dictionary().length == 0 ? null : TextDictionary.open(header.dictionary());
+    this.header = dictionary == null ? header : header.sharing(dictionary.stored());
   }
 
   Row get(long key) {
@@ -94,12 +93,12 @@ final class TableReader {
   }
 
   Optional<byte[]> trainedDictionary() {
-    return trained ? Optional.of(header.dictionary()) : Optional.empty();
+    return Optional.ofNullable(dictionary).flatMap(TextDictionary::ifTrained);
   }
 
   void close() {
-    if (decompressor != null) {
-      decompressor.close();
+    if (dictionary != null) {
+      dictionary.close();
     }
   }
 
@@ -155,10 +154,10 @@ final class TableReader {
           "block " + number + " of " + header.table().name() + " fails its check");
     }
     long before = index.lastKey(number - 1);
-    if (decompressor == null) {
+    if (dictionary == null) {
       return new RowBlock(stored, from, to, before);
     }
-    byte[] plain = TextCodec.decompress(stored, from, to, decompressor);
+    byte[] plain = dictionary.decompress(stored, from, to);
     return new RowBlock(plain, 0, plain.length, before);
   }
 
