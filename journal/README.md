@@ -54,6 +54,7 @@ and some throwaway prototypes from before this repository.
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md)
+- [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)
 - [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
@@ -66,6 +67,7 @@ and some throwaway prototypes from before this repository.
 - [Slow nodes get fewer shards](slow-nodes.md)
 - [Losing a node at peak load](losing-a-node-at-peak.md)
 - [Removing the squares, without cells](squares-without-cells.md)
+- [What ZooKeeper is asked](what-zookeeper-is-asked.md)
 - [Climbing the ladder](climbing-the-ladder.md)
 
 **Speed**

@@ -43,6 +43,8 @@ which at seven queries a second on each gateway would have put ZooKeeper into ne
 
 ## What is still square
 
+The first two have [since been cut](what-zookeeper-is-asked.md).
+
 - Each client reads every bookie's registration once, and every process reads the list of members when it changes. A bookie
   lists the bookies every 2 s: about 1 MB/s at 300 nodes, and 10 at 1,000.
 - If *all* nodes restart at once, each bookie reads every ledger's metadata. The cluster serves meanwhile, but ZooKeeper would be busy for minutes.

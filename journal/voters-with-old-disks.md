@@ -36,8 +36,8 @@ only when all three of its disks are old or absent. Founding a cluster is the sa
 
 ## Replacing voters
 
-The process of ZooKeeper's leader changes the voters (`Steward`), so that needs no election of its own. A newcomer is added
-as a full voter at once: it is only one more voter with an empty disk, which the rule above already covers. Every node keeps the
+The process of ZooKeeper's leader changes the voters (`Steward`), so that needs no election of its own. A newcomer was at first added
+as a full voter at once, as only one more voter with an empty disk. [That was a mistake](voters-that-are-new-or-wrong.md). Every node keeps the
 list of voters in a file, and asks other supervisors while ZooKeeper is out of reach, so a cluster outlives all of its seeds.
 
 ## What went wrong
@@ -73,8 +73,7 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
   on that very one. Five local voters showed it with no full disk: kill voter 1; pause voter 5; create a znode and write 100 MB; resume 5; write
   600 times; kill the leader, so that 5 leads; start 1. It served a tree without the znode. With `snapshotSizeFactor=-1` it has it: whoever is more
   than 500 transactions behind is sent a snapshot, and the leader logs `Unhandled scenario`. Those 500 are kept in memory. A snapshot empties them, and
-  a start refills them only with what follows the newest snapshot. That run was made by hand, once each way, and is not in the test suite.
-  One case is left: if that snapshot is later corrupt, and the gap ends just where a leader's term begins, `FailStopLog` cannot see the gap.
+  a start refills them only with what follows the newest snapshot. That run was made by hand, once each way; `VoterFaultsTest` now has a shorter one.
+  One case is left: if that snapshot is later corrupt, and the gap ends just where a leader's term begins, `FailStopLog` cannot see the gap. [The digests](voters-that-are-new-or-wrong.md) should.
 - A founding voter that has never caught up waits for all of its witnesses, so a kill in a cluster's first seconds could stall it. We first made the
-  test rig wait for every voter, which only hid that. Now `cluster up` waits when it founds a cluster, and the rig uses the same code. Tests that add nodes still
-  wait for the new voters themselves, as [an operator must](../docs/deploy.md#on-several-machines).
+  test rig wait for every voter, which only hid that. Making `cluster up` wait was no better. It is [mended now](voters-that-are-new-or-wrong.md).

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -86,6 +87,20 @@ public final class StatusPort implements AutoCloseable {
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  /** Whether the node's machine accepts or refuses a connection before TCP would try again. */
+  public static CompletableFuture<Boolean> knock(Address node, Port port) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (Socket socket = new Socket()) {
+            socket.connect(node.socket(port), TIMEOUT_MILLIS * 9 / 10);
+            return true;
+          } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
+          }
+        },
+        ASKERS);
   }
 
   private void accept() {

@@ -20,6 +20,7 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
@@ -41,11 +42,15 @@ final class CautiousPeer extends QuorumPeer {
   private static final long ASK_AGAIN_MILLIS = 250;
   private static final int GATHER_TICKS = 5;
 
+  /** For the others to notice the loss and elect one of themselves. Longer if packets are lost. */
+  private static final long SIT_OUT_MILLIS = 2_500;
+
   private final NodeConfig node;
   private final Secret secret;
   private final VoterFolder folder;
   private final long startedNanos = System.nanoTime();
   private volatile boolean caughtUp;
+  private volatile boolean resigned;
 
   /** Null until the witnesses {@linkplain Witnesses#makeRollCall make one}. */
   private volatile Witnesses rollCall;
@@ -133,7 +138,20 @@ final class CautiousPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    return new ImpatientLeader(this, log, getZkDb());
+    resigned = false;
+    return new ImpatientLeader(
+        this,
+        new LeaderZooKeeperServer(log, this, getZkDb()) {
+          /** The leader looks at this four times a second. */
+          @Override
+          public boolean isRunning() {
+            return super.isRunning() && !resigned;
+          }
+        });
+  }
+
+  void resign() {
+    resigned = true;
   }
 
   private void noteLeader(long leader) {
@@ -143,9 +161,10 @@ final class CautiousPeer extends QuorumPeer {
   @Override
   protected Election makeLEStrategy() {
     boolean lostFollowers = caughtUp && atLastChange.leader() == getMyId();
+    long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * SIT_OUT_MILLIS : SIT_OUT_MILLIS;
     Election election =
         new ReachableElection(
-            super.makeLEStrategy(), this, this::newestEnsemble, secret, lostFollowers);
+            super.makeLEStrategy(), this, this::newestEnsemble, secret, sitOutMillis);
     return new Election() {
       @Override
       public Vote lookForLeader() throws InterruptedException {

@@ -3,8 +3,6 @@ package coref.cluster.voter;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
-import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -17,8 +15,8 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 final class ImpatientLeader extends Leader {
   private static final int LOGIN_MILLIS = 1_000;
 
-  ImpatientLeader(QuorumPeer peer, FileTxnSnapLog log, ZKDatabase database) throws IOException {
-    super(peer, new LeaderZooKeeperServer(log, peer, database));
+  ImpatientLeader(QuorumPeer peer, LeaderZooKeeperServer server) throws IOException {
+    super(peer, server);
   }
 
   @Override

@@ -26,35 +26,32 @@ import org.slf4j.LoggerFactory;
 final class ReachableElection implements Election {
   private static final Logger LOG = LoggerFactory.getLogger(ReachableElection.class);
 
-  /** Enough for the others to notice the loss, and to elect one of themselves. */
-  private static final long SIT_OUT_MILLIS = 2_500;
-
   private static final long ASK_AGAIN_MILLIS = 1_000;
 
   private final Election election;
   private final QuorumPeer peer;
   private final Supplier<Ensemble> voters;
   private final Secret secret;
-  private final boolean lostFollowers;
+  private final long sitOutMillis;
 
   ReachableElection(
       Election election,
       QuorumPeer peer,
       Supplier<Ensemble> voters,
       Secret secret,
-      boolean lostFollowers) {
+      long sitOutMillis) {
     this.election = election;
     this.peer = peer;
     this.voters = voters;
     this.secret = secret;
-    this.lostFollowers = lostFollowers;
+    this.sitOutMillis = sitOutMillis;
   }
 
   @Override
   public Vote lookForLeader() throws InterruptedException {
-    if (lostFollowers) {
+    if (sitOutMillis > 0) {
       LOG.warn("This voter has lost its followers, and lets the others vote first");
-      Thread.sleep(SIT_OUT_MILLIS);
+      Thread.sleep(sitOutMillis);
     }
     while (true) {
       while (!hearsQuorum()) {

@@ -1,5 +1,6 @@
 package coref.cluster.voter;
 
+import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 
 import coref.cluster.node.Address;
@@ -22,10 +23,14 @@ final class TreeCheck {
   private static final Logger LOG = LoggerFactory.getLogger(TreeCheck.class);
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** A follower that has its leader's tree need not ask. Now and then keeps the routes warm. */
+  private static final int ASK_ANYWAY_EVERY = 8;
+
   private final NodeConfig node;
   private final CautiousPeer peer;
   private final VoterFolder folder;
   private long outvotedSince = NEVER;
+  private long steps;
 
   TreeCheck(NodeConfig node, CautiousPeer peer, VoterFolder folder) {
     this.node = node;
@@ -35,7 +40,8 @@ final class TreeCheck {
 
   void step() {
     try {
-      if (peer.status().isPresent()) {
+      boolean due = ++steps % ASK_ANYWAY_EVERY == 0;
+      if (peer.status().filter(it -> due || it.leads() || it.agreement() != SAME).isPresent()) {
         compare(peer.ensemble());
       }
     } catch (IOException | RuntimeException e) {

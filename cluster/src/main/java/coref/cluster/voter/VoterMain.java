@@ -1,6 +1,6 @@
 package coref.cluster.voter;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.node.Child;
 import coref.cluster.node.Jvm;
@@ -13,6 +13,7 @@ import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -104,14 +105,13 @@ public final class VoterMain {
 
   private void run(Ensemble known) throws Exception {
     ScheduledExecutorService chores =
-        Executors.newScheduledThreadPool(3, ThreadUtils.newGenericThreadFactory("chores"));
-    Steward steward = new Steward(node, peer);
-    var stewardship = chores.scheduleWithFixedDelay(steward::step, 1, 1, SECONDS);
-    var comparing =
-        chores.scheduleWithFixedDelay(new TreeCheck(node, peer, folder)::step, 2, 2, SECONDS);
-    var idCheck = chores.scheduleWithFixedDelay(this::exitIfRenumbered, 2, 2, SECONDS);
-    var purging = chores.scheduleWithFixedDelay(this::purge, 60, 60, SECONDS);
-    var logging = chores.scheduleWithFixedDelay(this::logLoad, 10, 10, SECONDS);
+        Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("chores"));
+    repeat(chores, new Steward(node, peer)::step, Duration.ofSeconds(2));
+    repeat(chores, new LinkCheck(node, peer)::step, LinkCheck.EVERY);
+    repeat(chores, new TreeCheck(node, peer, folder)::step, Duration.ofSeconds(2));
+    repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
+    repeat(chores, this::logLoad, Duration.ofSeconds(10));
+    repeat(chores, this::purge, Duration.ofMinutes(1));
     QuorumPeerMain server =
         new QuorumPeerMain() {
           @Override
@@ -129,9 +129,13 @@ public final class VoterMain {
       startAfreshIfSafe(known);
       throw e;
     } finally {
-      List.of(stewardship, comparing, idCheck, purging, logging)
-          .forEach(chore -> chore.cancel(true));
+      chores.shutdownNow();
     }
+  }
+
+  private static void repeat(ScheduledExecutorService chores, Runnable chore, Duration pause) {
+    var unused =
+        chores.scheduleWithFixedDelay(chore, pause.toMillis(), pause.toMillis(), MILLISECONDS);
   }
 
   /** Files that ZooKeeper cannot load are of no use while a quorum runs without them. */

@@ -122,6 +122,9 @@ class VoterFaultsTest {
       restartAll(voters, session, 3, (tree, last) -> tree.deleteNode("/kept", last));
 
       assertEndsAndIsRepaired(voters, session, 3);
+      assertThat(voters.node(3).path("logs/voter.log"))
+          .content()
+          .contains("differs from its own log");
     }
   }
 
