@@ -47,6 +47,22 @@ leader that was cut off for only 1.7 s: the others found it again just before it
 The election and the dead bookie can still come one after the other: if a group was on its bookies when the leader fell silent, the next waits
 behind it. That paused one gateway's ingest for 8.0 s (`7488e21`, seed 78).
 
+## A leader that loses packets
+
+It is worse than a dead one: enough gets through to keep it leader, or to elect it again. It now opens a connection to each other voter twice a second, and resigns
+if three of the last eight to *every* one failed (`LinkCheck`). The kernel answers those, so a busy voter does not count. It then sits out 7.5 s.
+
+`checker/check local --nodes 6 --seed 3 --kinds lossy-node --faults 6`, changed to strike ZooKeeper's leader each time, with these losses each way. One run each, on the shared 32-core VM.
+
+| packets lost | failed queries, before | after | ingest paused, before | after |
+| --- | --- | --- | --- | --- |
+| 20% | 0, 0 | 0, 0 | 4.3, 7.2 s | 6.5, 3.2 s |
+| 30% | 451, 1,205 | 0, 0 | 9.7, 24.2 s | 3.0, 4.0 s |
+| 40% | 1,192, 693 | 39, 231 | 24.9, 14.4 s | 7.9, 7.3 s |
+
+Our first version resigned at most once in two minutes, for fear of a network that is bad everywhere. Two of six faults then met a leader that might not, and paused ingest for 8 and 30 s.
+A resignation costs about a second, so the limit is now 20 s. Epochs are still up to 58 s late: the node goes on working and storing. No test of the suite loses packets; only the checker does.
+
 ## What we did not do
 
 Three of the four seconds that remain are `syncLimit`, and the 3 s of a plain loss are the bookies' time-out. Both could be halved. But

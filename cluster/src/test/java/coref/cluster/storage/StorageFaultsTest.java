@@ -23,6 +23,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -235,7 +236,10 @@ class StorageFaultsTest {
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
       for (int i = 0; i < 3; i++) {
-        String id = Integer.toString(i).repeat(600_000);
+        // Noise, since the log is compressed.
+        byte[] noise = new byte[600_000];
+        new Random(i).nextBytes(noise);
+        String id = Base64.getEncoder().encodeToString(noise);
         Rig.retry(() -> appender.append(batch(id)).get());
         acknowledged.add(id);
       }
