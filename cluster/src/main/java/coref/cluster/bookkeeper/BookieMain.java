@@ -35,7 +35,7 @@ public final class BookieMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     Ledgers ledgers = connect(node);
     checkCluster(node, ledgers);
-    new Census(ledgers).setRefilling(node.address(), true);
+    new LedgerCensus(ledgers).setRefilling(node.address(), true);
     LocalBookie bookie;
     try {
       bookie = LocalBookie.start(node, ledgers);
@@ -84,7 +84,7 @@ public final class BookieMain {
 
   /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
   private static void startAfreshIfSafe(NodeConfig node, Ledgers ledgers) throws IOException {
-    if (new Census(ledgers).on(node.address()) == 0) {
+    if (new LedgerCensus(ledgers).on(node.address()) == 0) {
       LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
       DurableFiles.deleteTree(LocalBookie.folder(node));
     }

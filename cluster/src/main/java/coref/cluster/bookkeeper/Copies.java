@@ -25,7 +25,7 @@ final class Copies implements Runnable {
   private static final int AUDITS_PER_SCRUB = 144;
 
   private final NodeConfig node;
-  private final Census census;
+  private final LedgerCensus census;
   private final LocalBookie bookie;
   private final Membership membership;
   private final Refill refill;
@@ -37,7 +37,7 @@ final class Copies implements Runnable {
 
   Copies(NodeConfig node, Ledgers ledgers, LocalBookie bookie, Membership membership) {
     this.node = node;
-    this.census = new Census(ledgers);
+    this.census = new LedgerCensus(ledgers);
     this.bookie = bookie;
     this.membership = membership;
     this.refill = new Refill(ledgers, bookie);

@@ -94,7 +94,7 @@ public final class Ledgers implements AutoCloseable {
                     BOOKIES + "/readonly",
                     "/coref",
                     Streams.ROOT,
-                    Census.REFILLING)) {
+                    LedgerCensus.REFILLING)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
             createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());

@@ -27,7 +27,7 @@ final class Rebuild {
 
   private final Ledgers ledgers;
   private final LocalBookie bookie;
-  private final Census census;
+  private final LedgerCensus census;
   private final Supplier<Set<BookieId>> bookiesUp;
   private final BookKeeperAdmin admin;
   private final Absences<BookieId> absences;
@@ -41,7 +41,7 @@ final class Rebuild {
   Rebuild(Ledgers ledgers, LocalBookie bookie, Duration lostAfter) {
     this.ledgers = ledgers;
     this.bookie = bookie;
-    this.census = new Census(ledgers);
+    this.census = new LedgerCensus(ledgers);
     this.bookiesUp = census.watchBookiesUp();
     this.admin = new BookKeeperAdmin(ledgers.client(), Ledgers.settings());
     this.absences = new Absences<>(lostAfter);
@@ -70,7 +70,7 @@ final class Rebuild {
     boolean clear = true;
     int rebuilt = 0;
     for (LedgerMetadata ledger : census.describe(bookie.ledgers())) {
-      Set<BookieId> replaced = Census.bookiesOf(ledger);
+      Set<BookieId> replaced = LedgerCensus.bookiesOf(ledger);
       known.addAll(replaced);
       if (replaced.contains(bookie.id())) {
         replaced.retainAll(leaving);

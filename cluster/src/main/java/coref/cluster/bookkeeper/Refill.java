@@ -78,8 +78,8 @@ final class Refill {
   long step() throws IOException {
     doubted.addAll(bookie.storage().blobs().takeSuspects());
     unchecked.addAll(doubted);
-    List<LedgerMetadata> mine = new Census(ledgers).describe(List.copyOf(unchecked));
-    mine.removeIf(ledger -> !Census.bookiesOf(ledger).contains(bookie.id()));
+    List<LedgerMetadata> mine = new LedgerCensus(ledgers).describe(List.copyOf(unchecked));
+    mine.removeIf(ledger -> !LedgerCensus.bookiesOf(ledger).contains(bookie.id()));
     unchecked.clear();
     unreliable.clear();
     failed = false;

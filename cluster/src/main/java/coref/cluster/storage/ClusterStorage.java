@@ -1,6 +1,6 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
@@ -83,7 +83,7 @@ public final class ClusterStorage implements Storage {
 
   /** May read every ledger's metadata, and asks every voter: not for a hot path. */
   public StorageHealth health() throws IOException {
-    Census census = new Census(ledgers.get());
+    LedgerCensus census = new LedgerCensus(ledgers.get());
     Ensemble ensemble = Ensemble.known(node);
     Secret secret = node.secret();
     // At the same time, since a silent node keeps each of the two waiting.
@@ -105,7 +105,7 @@ public final class ClusterStorage implements Storage {
         trees.orElse(null),
         Ledgers.await(census.writable()).stream()
             .filter(up::contains)
-            .map(Census::nodeOf)
+            .map(LedgerCensus::nodeOf)
             .map(Address::toString)
             .sorted()
             .toList(),

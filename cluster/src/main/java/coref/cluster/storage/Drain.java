@@ -2,7 +2,7 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
@@ -61,7 +61,7 @@ public final class Drain implements AutoCloseable {
   /** What the cluster still needs the node for, in words. Once it is empty the node may go. */
   public List<String> duties() throws IOException {
     List<String> duties = new ArrayList<>();
-    Census census = new Census(ledgers);
+    LedgerCensus census = new LedgerCensus(ledgers);
     if (census.writable(address)) {
       duties.add("taking new entries");
     }

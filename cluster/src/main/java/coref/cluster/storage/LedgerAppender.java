@@ -2,7 +2,7 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams.Stream;
@@ -169,7 +169,7 @@ final class LedgerAppender implements IngestLog.Appender {
     if (System.nanoTime() - deadline > 0) {
       throw new IOException("they did not answer in time");
     }
-    int bookies = await(new Census(ledgers.get()).writable(), deadline).size();
+    int bookies = await(new LedgerCensus(ledgers.get()).writable(), deadline).size();
     if (bookies < NodeConfig.COPIES) {
       throw new IOException("only %d take writes".formatted(bookies));
     }

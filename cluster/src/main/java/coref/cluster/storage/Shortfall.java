@@ -1,6 +1,6 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.LedgerCensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -19,7 +19,7 @@ final class Shortfall {
   private long count;
   private long staleAtNanos;
 
-  synchronized long count(Census census, Set<BookieId> up) throws IOException {
+  synchronized long count(LedgerCensus census, Set<BookieId> up) throws IOException {
     long start = System.nanoTime();
     if (!up.equals(countedFor) || start - staleAtNanos >= 0) {
       count = census.shortOfCopies(up);

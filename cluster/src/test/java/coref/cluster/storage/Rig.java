@@ -2,7 +2,7 @@ package coref.cluster.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.bookkeeper.Census;
+import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.Node;
@@ -72,7 +72,8 @@ final class Rig implements AutoCloseable {
   void awaitBookies(List<NodeConfig> nodes) throws Exception {
     try (Ledgers ledgers = retry(() -> Ledgers.connect(nodes.get(0)))) {
       for (NodeConfig node : nodes) {
-        await("the bookie of " + node.id(), () -> new Census(ledgers).writable(node.address()));
+        await(
+            "the bookie of " + node.id(), () -> new LedgerCensus(ledgers).writable(node.address()));
       }
     }
   }

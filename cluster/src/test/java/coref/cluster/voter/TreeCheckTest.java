@@ -27,7 +27,7 @@ class TreeCheckTest {
       long tree = trees.charAt(id - 1);
       boolean same = tree == trees.charAt(0);
       // Each is also ahead of the others at a transaction of its own.
-      var digests = new TreeMap<>(Map.of(16L, tree, 16L + 16 * id, (long) id));
+      var digests = new TreeMap<>(Map.of(16L, tree, 16L * (id + 1), (long) id));
       Agreement agreement = same ? SAME : ofThoseThatDiffer;
       heard.put(
           FIVE.voters().get(id - 1),

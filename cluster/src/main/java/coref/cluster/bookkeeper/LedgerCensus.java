@@ -23,14 +23,14 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
-public final class Census {
+public final class LedgerCensus {
   static final String REFILLING = "/coref/refilling";
 
   private static final long PING_MILLIS = 1_000;
 
   private final Ledgers ledgers;
 
-  public Census(Ledgers ledgers) {
+  public LedgerCensus(Ledgers ledgers) {
     this.ledgers = ledgers;
   }
 
