@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * retention, while one more layer costs a read only a probe of its filter.
  *
  * <ul>
+ *   <li>A row that replaces a similar one is written as a patch on it.
  *   <li>The <i>young</i> segments, small and on top, are merged into the epoch's own delta. So a
  *       small epoch writes exactly one file.
  *   <li>Segments whose tables the epoch has all cleared are dropped, at no cost.
@@ -233,13 +234,15 @@ public final class Compactor {
   private List<Merge> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<Slice> slices = whole.split(SLICES);
-    List<Merge> merges = new ArrayList<>();
-    double garbage = 1 - Garbage.liveBytes(layers, slices) / (Segment.bytesOf(segments) + 1.0);
-    double urge = segments.isEmpty() ? 0 : Math.min(1, garbage / limits.mostGarbage - 0.5);
-    if (urge > 0) {
-      List<Merge> due = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
-      merges.addAll(
-          affordable(new MergeQueue(segments).byReward(due), (long) (urge * budget), limits.room));
+    List<Merge> full = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
+    List<Merge> merges =
+        new ArrayList<>(affordable(new MergeQueue(segments).byReward(full), budget, limits.room));
+    // The estimate reads from every file, and most small epochs could not afford to act on it.
+    if (!merges.isEmpty()) {
+      double garbage = 1 - Garbage.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
+      double urge = Math.min(1, garbage / limits.mostGarbage - 0.5);
+      int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room).size() : 0;
+      merges.subList(count, merges.size()).clear();
     }
     List<Merge> due =
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
