@@ -47,6 +47,7 @@ and some throwaway prototypes from before this repository.
 - [Where a node's disk goes](disk.md)
 - [Three copies in place of five](three-copies.md)
 - [Room: mentions first](room.md)
+- [Patches: write what changed in a row](patches.md)
 - [Searching by name without asking every shard](name-search.md)
 
 **The promises**
