@@ -36,7 +36,7 @@ record Anchor(String text, int part) {
   private static final int NAME_BITS = Table.GROUP_BITS - LETTER_BITS;
   private static final int END_BIT = LETTERS * LETTER_BITS;
   private static final long NAME = (1L << NAME_BITS) - 1;
-  private static final long PLACES = (2L << END_BIT) - 1 << NAME_BITS;
+  private static final long PLACES = ((2L << END_BIT) - 1) << NAME_BITS;
   private static final int FILED_WORDS = 8;
   private static final int SOUGHT_WORDS = 5;
 
@@ -123,7 +123,7 @@ record Anchor(String text, int part) {
 
   /** The key of the same name, under the same anchor, in another place. */
   static long move(long key, int place) {
-    return key & ~PLACES | (long) place << NAME_BITS;
+    return (key & ~PLACES) | (long) place << NAME_BITS;
   }
 
   static int placeOf(long key) {
@@ -137,7 +137,7 @@ record Anchor(String text, int part) {
         words.size() == 1
             ? name.leastInitial()
             : words.get((words.indexOf(text) + 1) % words.size());
-    return key(byHead(partner)) | name.key(type) & NAME;
+    return key(byHead(partner)) | (name.key(type) & NAME);
   }
 
   /** The first anchor of a name that is filed under this one. */
@@ -203,7 +203,7 @@ record Anchor(String text, int part) {
 
   /** The places that agree with this one in so many letters. */
   private static Range range(int place, int letters, String like, boolean close) {
-    int free = (1 << (LETTERS - letters) * LETTER_BITS) - 1;
+    int free = (1 << ((LETTERS - letters) * LETTER_BITS)) - 1;
     return new Range(place & ~free, place | free, like, close);
   }
 

@@ -21,7 +21,7 @@ final class Digest {
   private Digest() {}
 
   static int code(long term) {
-    return (int) term & (1 << CODE_BITS) - 1;
+    return (int) term & ((1 << CODE_BITS) - 1);
   }
 
   static byte[] of(LongList terms) {
@@ -30,7 +30,7 @@ final class Digest {
     }
     byte[] digest = new byte[WIDTH * Math.max(1, terms.size())];
     for (int i = 0; i < WIDTH * terms.size(); i++) {
-      digest[i] = (byte) (terms.getLong(i / WIDTH) >>> i % WIDTH * Byte.SIZE);
+      digest[i] = (byte) (terms.getLong(i / WIDTH) >>> (i % WIDTH * Byte.SIZE));
     }
     return digest;
   }
@@ -51,7 +51,7 @@ final class Digest {
 
   static int codeAt(byte[] digest, int index) {
     int at = WIDTH * index;
-    return digest[at] & 0xFF | (digest[at + 1] & 0xFF) << 8 | (digest[at + 2] & 0xFF) << 16;
+    return (digest[at] & 0xFF) | (digest[at + 1] & 0xFF) << 8 | (digest[at + 2] & 0xFF) << 16;
   }
 
   static boolean mayHaveAll(byte[] digest, long[] terms) {

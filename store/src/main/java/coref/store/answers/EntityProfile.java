@@ -168,11 +168,11 @@ final class EntityProfile {
 
   private static long itemOf(Spelling spelling, long name) {
     long text = Hashes.of(spelling.text()) << 1 | TypeBit.of(spelling.type());
-    return firstItemOf(name) + (text & (1L << TEXT_BITS) - 1);
+    return firstItemOf(name) + (text & ((1L << TEXT_BITS) - 1));
   }
 
   private static long firstItemOf(long name) {
-    return SPELLINGS + ((name & (1L << NAME_BITS) - 1) << TEXT_BITS);
+    return SPELLINGS + ((name & ((1L << NAME_BITS) - 1)) << TEXT_BITS);
   }
 
   /** The words of a few of the name's spellings: enough to tell whether one is its last. */
@@ -182,7 +182,7 @@ final class EntityProfile {
     multiset.scan(
         first,
         (item, count, payload) -> {
-          if (item - first >>> TEXT_BITS != 0) {
+          if (item >= first + (1L << TEXT_BITS)) {
             return false;
           }
           SearchName words = SearchName.of(new String(payload, UTF_8));

@@ -33,7 +33,7 @@ final class NamesakeList {
   /** Where a listing begins, and what says that it has ended. */
   static final long START = 0;
 
-  static final long END = 1L << Namesake.TIER_BITS + ENTITY_BITS;
+  static final long END = 1L << (Namesake.TIER_BITS + ENTITY_BITS);
 
   /** Sifting so many takes about a millisecond. */
   static final int INVERTED_FROM = 2048;
@@ -140,7 +140,7 @@ final class NamesakeList {
           key(START),
           key(END - 1),
           (key, row) -> {
-            forOwn(row, item -> index.count(shard, key & END - 1, item.digest, 1));
+            forOwn(row, item -> index.count(shard, key % END, item.digest, 1));
             return true;
           });
     }
@@ -165,10 +165,10 @@ final class NamesakeList {
         key(END - 1),
         (key, row) -> {
           if (found.size() >= most) {
-            next[0] = key & END - 1;
+            next[0] = key % END;
             return false;
           }
-          sift(key & END - 1, row, terms, found);
+          sift(key % END, row, terms, found);
           return true;
         });
     return new Stretch(found, next[0]);
@@ -221,11 +221,11 @@ final class NamesakeList {
 
   private static long position(Namesake namesake) {
     return (long) (Namesake.TOP_TIER - namesake.tier()) << ENTITY_BITS
-        | Hashes.of(namesake.entity(), 0) >>> Long.SIZE - ENTITY_BITS;
+        | Hashes.of(namesake.entity(), 0) >>> (Long.SIZE - ENTITY_BITS);
   }
 
   private long key(long position) {
-    return id & -END | position;
+    return (id & -END) | position;
   }
 
   private List<Item> items(long position) {

@@ -75,11 +75,9 @@ final class SearchWords {
       c = text.codePointAt(i);
       if (c < 128 && Character.isLetterOrDigit(c)) {
         word[length++] = (char) Character.toLowerCase(c);
-      } else if (isApostrophe(c)) {
-        continue;
-      } else if (c >= 128 && (UCharacter.isLetterOrDigit(c) || isMark(c))) {
+      } else if (c >= 128 && !isApostrophe(c) && (UCharacter.isLetterOrDigit(c) || isMark(c))) {
         length += Character.toChars(UCharacter.toLowerCase(c), word, length);
-      } else if (length > 0) {
+      } else if (length > 0 && !isApostrophe(c)) {
         words.add(new String(word, 0, length));
         length = 0;
       }

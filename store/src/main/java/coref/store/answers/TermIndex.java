@@ -72,7 +72,7 @@ record TermIndex(long list) {
     LongList positions = new LongArrayList();
     for (long tier = 0; tier < 1 << BAND_BITS; tier++) {
       positions.add(
-          (pointer >>> ENTITY_BITS << BAND_BITS | tier) << ENTITY_BITS | pointer & ENTITY);
+          (pointer >>> ENTITY_BITS << BAND_BITS | tier) << ENTITY_BITS | (pointer & ENTITY));
     }
     return positions;
   }

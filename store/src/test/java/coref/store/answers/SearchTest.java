@@ -78,6 +78,7 @@ class SearchTest {
       strings = {
         "maria okafor",
         "john lee",
+        "andrew joseph",
         "alexandra ada petrenko",
         "siemens",
         "nokia gmbh",
