@@ -21,17 +21,19 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, setting
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with (Cluster if nodes > 1 else Served)(coref, record.folder, nodes, sandboxed, backlog, settings) as cluster:
+        cluster.found(3 if plan[:1] == ["grow-from-three"] else nodes)
         workload = Workload(Api(record, cluster.token), coref, load, seed, patience)
         scene = Scene(cluster, workload, patience)
         if not wait_for(cluster.ready, patience):
             raise SystemExit(f"The cluster did not start. Its logs are in {record.folder / 'logs'}.")
         workload.start([node.url for node in cluster.nodes], RETENTION)
         try:
-            scene.expect_progress(cluster.nodes, epochs=3)
+            if not plan or plan[0] not in catalogue.OPENINGS:
+                scene.expect_progress(cluster.nodes, epochs=3)
             for number, name in enumerate([*plan, LAST_FAULT]):
                 if record.now() > seconds and number < len(plan):
                     continue
-                if lack := catalogue.lacking(name, cluster):
+                if lack := catalogue.lacking(name, cluster, number):
                     scene.say(f"{name} is SKIPPED: it needs {lack}")
                     continue
                 scene.begin(name, random.Random(f"{seed} {number}"))
@@ -45,7 +47,7 @@ def local(record, coref, load, *, seed, nodes, plan, sandboxed, backlog, setting
                     node.start()
         security.secrets_on_command_lines(cluster, record)
         workload.finish()
-    security.secrets_in_logs(cluster, record)
+    security.search_logs(cluster, record)
 
 
 def remote(record, coref, load, *, seed, urls, token, retention, gone, patience, seconds):

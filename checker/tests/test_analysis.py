@@ -3,7 +3,7 @@
 import unittest
 
 from corefcheck import analysis
-from corefcheck.analysis import answers, durable, exact, forward, fresh, whole
+from corefcheck.analysis import answers, durable, exact, forward, fresh, successors, voters, whole
 from corefcheck.record import Version
 
 from .honest import A_REVISED, B_RIVAL, REFUSED, A, B, C, HonestRecord, ndjson
@@ -252,3 +252,56 @@ class Answers(AnalysisTest):
     def test_a_probe_that_failed(self):
         self.record.events["probe"] = {"event": "probe", "promise": "security", "held": False, "detail": "port"}
         self.assertEqual(["security"], [violation.promise for violation in analysis.violations(self.record.history())])
+
+
+class RememberedAnswers(AnalysisTest):
+    def test_two_answers_to_one_question_in_one_epoch(self):
+        again = {**self.record["search"], "node": "n2"}
+        self.record.events["search again"] = again
+        self.is_allowed()
+        again["body"] = {"entities": [{**again["body"]["entities"][0], "name": "as it was in epoch 2"}]}
+        self.noticed_by(whole.one_question_has_one_answer_in_an_epoch)
+
+
+class Successors(AnalysisTest):
+    def setUp(self):
+        """e8 went mostly into e9 in epoch 2, and e9 into e1 and e2 alike in epoch 3."""
+        super().setUp()
+        shares = {"e8": (2, {"e9": 2, "e2": 1}), "e9": (3, {"e1": 1, "e2": 1})}
+        changes = [
+            {"epoch": epoch, "entity": entity, "into": [{"entity": e, "mentions": n} for e, n in into.items()]}
+            for entity, (epoch, into) in shares.items()
+        ]
+        feed = {"from": 0, "to": 3, "changes": changes, "next": None}
+        self.record.read("merges", "merges", 3, listing="merges", body=feed)
+
+    def noticed(self, epoch, answered):
+        self.record.read("retired", "entity", epoch, id="e8", body={"id": answered})
+        return bool(list(successors.retired_ids_lead_to_most_of_their_mentions(self.record.history())))
+
+    def test_the_largest_share_is_followed_from_merge_to_merge(self):
+        self.assertIn(successors.retired_ids_lead_to_most_of_their_mentions, analysis.CHECKS)
+        for epoch, answered in [(1, "e8"), (2, "e9"), (3, "e1"), (3, "e2")]:
+            self.assertFalse(self.noticed(epoch, answered))
+
+    def test_a_smaller_share_or_a_retired_successor(self):
+        for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9")]:
+            self.assertTrue(self.noticed(epoch, answered))
+
+
+class Voters(AnalysisTest):
+    def trees(self, time, **digests):
+        self.record.events[f"trees {time}"] = {"event": "trees", "end": time, "digests": {"a": 1, "b": 1, **digests}}
+
+    def test_a_tree_that_stays_different(self):
+        self.trees(0, c=2)
+        self.trees(10, c=2)
+        self.is_allowed()
+        self.trees(30, c=2)
+        self.noticed_by(voters.voters_hold_the_same_tree)
+
+    def test_a_tree_that_differs_after_each_of_two_starts(self):
+        self.trees(0, c=2)
+        self.trees(10)
+        self.trees(30, c=2)
+        self.is_allowed()

@@ -3,11 +3,13 @@
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
-from . import answers, decisions, durable, exact, forward, fresh, reasons, whole
+from . import answers, decisions, durable, exact, forward, fresh, reasons, successors, voters, whole
 from .history import Violation
 
 CHECKS = [
-    check for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers) for check in module.CHECKS
+    check
+    for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers, successors, voters)
+    for check in module.CHECKS
 ]
 
 

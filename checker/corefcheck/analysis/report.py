@@ -13,6 +13,7 @@ PROMISES = [
     "exact",
     "fresh",
     "progress",
+    "voters",
     "decisions",
     "explanations",
     "changes",
@@ -87,6 +88,7 @@ def _evidence(history):
         "epochs": len(history.first_seen),
         "whole streams": len(history.streams),
         "exports verified": len(history.of("verify")),
+        "comparisons of the voters' trees": len(history.of("trees")),
         "probes": len(history.of("probe")),
         "faults": len(history.of("fault")),
     }

@@ -13,6 +13,16 @@ def figures_never_change(history):
             yield Violation("whole", f"one epoch was described as {first} and as {exchange['body']}", exchange)
 
 
+def one_question_has_one_answer_in_an_epoch(history):
+    """At whichever node, and whether or not it remembered the answer."""
+    first = {}
+    for exchange in history.answers("mention", "entity", "search", "explanation"):
+        earlier = first.setdefault((exchange["epoch"], exchange["path"]), exchange)
+        if earlier["body"] != exchange["body"]:
+            detail = f"epoch {exchange['epoch']} gave {earlier['body']} at {earlier['node']}, and {exchange['body']}"
+            yield Violation("whole", detail, exchange)
+
+
 def counts_grow_and_stay_within_what_was_sent(history):
     first_sent = {}
     for version, time in history.first_sent.items():
@@ -132,6 +142,7 @@ def pages_make_one_entity(history):
 
 CHECKS = [
     figures_never_change,
+    one_question_has_one_answer_in_an_epoch,
     counts_grow_and_stay_within_what_was_sent,
     each_epoch_is_one_assignment,
     each_epoch_holds_the_one_before,

@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+from functools import partial
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
@@ -20,6 +21,9 @@ class Readers:
         self._listings = itertools.count()
         self.found = collections.deque(maxlen=5000)
         self.newest = 0
+        self._asked = collections.deque(maxlen=40)
+        self._retired = collections.deque(maxlen=300)
+        self.merges_read_to = 0
 
     def step(self, rng, url):
         """Asks one question at random."""
@@ -31,6 +35,8 @@ class Readers:
             self.search: 12,
             self._snapshot: 7,
             self._backlog: 4.5,
+            self._again: 25,
+            self._retired_entity: 3,
         }
         questions[self._some_conflicts] = 0.5
         rng.choices(list(questions), list(questions.values()))[0](rng, url)
@@ -52,6 +58,17 @@ class Readers:
         span = {"from": epoch - 1, "to": epoch}
         self._pages(rng, rng.choice(self._urls), "changes", "/v1/changes", rng.choice([50, 1000]), 200, span)
 
+    def follow_merges(self, rng):
+        """Reads which ids were retired since the last call. Whether it has come to the newest epoch."""
+        span = {"from": self.merges_read_to, "to": self.newest, "kind": "merged"}
+        if span["from"] >= span["to"]:
+            return True
+        pages = self._pages(rng, rng.choice(self._urls), "merges", "/v1/changes", 1000, 1000, span)
+        if pages:
+            self._retired.extend(change["entity"] for page in pages for change in page["changes"])
+            self.merges_read_to = span["to"]
+        return bool(pages)
+
     def stream(self, rng, what, epoch):
         """Reads a snapshot's assignments, mentions or decisions in slices from any nodes. Whether all came."""
         parts = rng.choice([1, 1, 2, 5])
@@ -72,10 +89,20 @@ class Readers:
     def _some_conflicts(self, rng, url):
         self.conflicts(rng, url, limit=50, pages=3)
 
+    def _again(self, rng, url):
+        """A recent question, so that whatever keeps answers in memory is asked across epochs. Some stay for long."""
+        if self._asked:
+            self._ask(url, rng.choice(self._asked.copy()))
+
+    def _ask(self, url, question):
+        self._asked.append(question)
+        question(url)
+
     def _mention(self, rng, url):
-        if not self._writers.sent:
-            return
-        wanted = self._writers.pick(rng)["id"]
+        if self._writers.sent:
+            self._ask(url, partial(self._look_up, self._writers.pick(rng)["id"]))
+
+    def _look_up(self, wanted, url):
         exchange = self._api.call(url, "mention", "/v1/mentions/" + quote(wanted, safe=""), id=wanted)
         if exchange["status"] == 200:
             self.found.append(Found(wanted, exchange["body"]["mention"].type, exchange["body"]["entity"]))
@@ -83,14 +110,20 @@ class Readers:
     def _explanation(self, rng, url):
         if self._writers.sent:
             wanted = self._writers.pick(rng)["id"]
-            self._api.call(url, "explanation", f"/v1/mentions/{quote(wanted, safe='')}/explanation", id=wanted)
+            path = f"/v1/mentions/{quote(wanted, safe='')}/explanation"
+            self._ask(url, partial(self._api.call, op="explanation", path=path, id=wanted))
 
     def _entity(self, rng, url):
         if self.found:
-            wanted = rng.choice(self.found).entity
-            self._pages(
-                rng, url, "entity", "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200]), 6, id=wanted
-            )
+            self._list_entity(rng, url, rng.choice(self.found).entity)
+
+    def _retired_entity(self, rng, url):
+        if self._retired:
+            self._list_entity(rng, url, rng.choice(self._retired))
+
+    def _list_entity(self, rng, url, wanted):
+        path, limit = "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200])
+        self._ask(url, partial(self._pages, rng, op="entity", path=path, limit=limit, most=6, id=wanted))
 
     def search(self, rng, url):
         if not self._writers.sent:
@@ -100,20 +133,22 @@ class Readers:
             "name": mention["name"],
             **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
         }
-        self._api.call(url, "search", "/v1/search?" + urlencode(query), query=query, id=mention["id"])
+        path = "/v1/search?" + urlencode(query)
+        self._ask(url, partial(self._api.call, op="search", path=path, query=query, id=mention["id"]))
 
-    def _pages(self, rng, url, op, path, limit, pages, parameters=(), **notes):
-        """Follows a cursor, each page at another node. Whether the listing reached its end."""
+    def _pages(self, rng, url, op, path, limit, most, parameters=(), **notes):
+        """Follows a cursor, each page at another node. The pages, or None if the listing did not reach its end."""
         notes["listing"] = next(self._listings)
-        query = dict(parameters, limit=limit)
-        for _ in range(pages):
+        query, pages = dict(parameters, limit=limit), []
+        for _ in range(most):
             page = self._api.call(url, op, f"{path}?{urlencode(query)}", **notes)
             if page["status"] != 200:
-                return False
+                return None
+            pages.append(page["body"])
             if page["body"]["next"] is None:
-                return True
+                return pages
             query["cursor"] = page["body"]["next"]
-            if op != "changes":  # Their history is kept for good, and any later epoch may answer for it.
+            if path != "/v1/changes":  # Their history is kept for good, and any later epoch may answer for it.
                 notes.setdefault("pinned", page["epoch"])
             url = rng.choice(self._urls)
-        return False
+        return None

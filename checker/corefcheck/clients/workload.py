@@ -10,6 +10,7 @@ from .analysts import Analysts
 from .api import status_of
 from .exports import export_and_verify
 from .readers import Readers
+from .voters import compare_trees
 from .writers import Writers
 
 WRITE_EVERY = 0.4
@@ -54,7 +55,7 @@ class Workload:
         first = wait_for(lambda: self._latest(urls), self._patience)
         if not first:
             raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
-        self._next_epoch = first["epoch"]
+        self._next_epoch = self.readers.merges_read_to = first["epoch"]
         facts = {"prefix": self.prefix, "seed": self._seed, "retention": retention, "load": asdict(self._load)}
         self.record.add("run", **facts, empty=first["mentions"] == 0, unix_origin=time.time() - self.record.now())
         for _ in range(0, self._load.base, 1000):
@@ -63,6 +64,8 @@ class Workload:
         for url in urls:
             self.add_node(url)
         self._repeat("epochs", 1, self._read_every_epoch)
+        self._repeat("merges", 3, self.readers.follow_merges)
+        self._repeat("trees", 2, lambda rng: compare_trees(self.api, rng.choice(self.urls)))
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self._export)
 
@@ -108,6 +111,7 @@ class Workload:
             "mentions": lambda: self.readers.stream(rng, "mentions", epoch),
             "decisions": lambda: self.readers.stream(rng, "decisions", epoch),
             "conflicts": lambda: self.readers.conflicts(rng, rng.choice(self.urls)),
+            "merges": lambda: self.readers.follow_merges(rng),
             "export": lambda: export_and_verify(self.api, self._coref, self.urls, epoch),
         }
         for name, reading in readings.items():
@@ -115,6 +119,8 @@ class Workload:
         for url in self.urls:
             answers = wait_for(lambda url=url: self._latest([url]), self._patience)
             self.record.probe("progress", answers, f"{url} answers in the end")
+        alike = wait_for(lambda: compare_trees(self.api, rng.choice(self.urls)), self._patience)
+        self.record.probe("voters", alike, "in the end the status shows the same tree for every voter")
         for _ in range(LAST_SEARCHES):
             self.readers.search(rng, rng.choice(self.urls))
         self.record.add("last", epoch=epoch)

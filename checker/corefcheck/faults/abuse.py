@@ -6,17 +6,63 @@ import socket
 import threading
 import time
 
+from ..clients import crowd
 from ..lab.cluster import MEMORY_MB
 from ..waiting import spawn
+from .operations import REFIT_IN_STEPS, ask_for_refit, expect_no_refit, grow
 
 FLOOD_SECONDS = 20
 FLOOD_BATCH = 1000
+RESERVE_MB = 512
+"""With less free, gateways take no mentions."""
 
 
 def overload(scene):
-    """Offers mentions as fast as the nodes answer, and ignores Retry-After."""
-    cluster, writers, record = scene.cluster, scene.workload.writers, scene.record
-    statuses, done = [], threading.Event()
+    cluster, record = scene.cluster, scene.record
+
+    def resolved():
+        return scene.expect("the status is answered", cluster.status)["snapshot"]["mentions"]
+
+    before, peak = resolved(), 0
+    with scene.fault(cluster.nodes), _flooding(scene) as statuses:
+        deadline = time.monotonic() + FLOOD_SECONDS
+        while time.monotonic() < deadline:
+            peak = max(peak, *(node.memory_mb() for node in cluster.nodes))
+            time.sleep(0.5)
+    times = len(statuses) * FLOOD_BATCH / max(1, resolved() - before)
+    scene.say(f"offered {times:.0f} times what was resolved; {statuses.count(429)} refusals; at most {peak} MB a node")
+    record.probe("checker", times >= 10, f"the overload is tenfold ({times:.0f})")
+    record.probe("overload", 429 in statuses, "an overload gets 429s")
+    record.probe("overload", peak <= MEMORY_MB, f"a node stays within its {MEMORY_MB} MB ({peak})")
+
+
+def overload_on_cramped_disks(scene):
+    """A refit and a large day use up the room. With no more of it, what was acknowledged is resolved all the same."""
+    cluster = scene.cluster
+    grow(scene, REFIT_IN_STEPS)
+    with contextlib.ExitStack() as cramped:
+        for node in cluster.nodes:
+            node.disk.fill_but((RESERVE_MB + scene.rng.randint(15, 60)) << 20)
+            cramped.callback(node.disk.unfill)
+        with scene.fault(cluster.nodes):
+            ask_for_refit(scene)
+            with _flooding(scene) as statuses:
+                time.sleep(FLOOD_SECONDS)
+            scene.say(f"{statuses.count(200) * FLOOD_BATCH} were acknowledged; {statuses.count(429)} refusals")
+            due = scene.expect("the status is answered", cluster.status)["snapshot"]["epoch"] + 2
+
+            def resolved(node):
+                status = cluster.status([node])
+                return status and (status["snapshot"]["epoch"] >= due or status["waiting"] == 0)
+
+            scene.expect("what was acknowledged is resolved", lambda: all(map(resolved, cluster.nodes)))
+            expect_no_refit(scene)
+
+
+@contextlib.contextmanager
+def _flooding(scene):
+    """Offers mentions as fast as the nodes answer, and ignores Retry-After. Gives the statuses."""
+    writers, statuses, done = scene.workload.writers, [], threading.Event()
 
     def flood(url, rng):
         while not done.is_set():
@@ -26,24 +72,25 @@ def overload(scene):
                 if statuses[-1] == 200:
                     break
 
-    def resolved():
-        return scene.expect("the status is answered", cluster.status)["snapshot"]["mentions"]
-
-    before, peak = resolved(), 0
-    with scene.fault(cluster.nodes):
-        threads = [spawn(record, flood, node.url, random.Random(scene.rng.random())) for node in cluster.nodes * 2]
-        deadline = time.monotonic() + FLOOD_SECONDS
-        while time.monotonic() < deadline:
-            peak = max(peak, *(node.memory_mb() for node in cluster.nodes))
-            time.sleep(0.5)
+    urls = [node.url for node in scene.cluster.nodes * 2]
+    threads = [spawn(scene.record, flood, url, random.Random(scene.rng.random())) for url in urls]
+    try:
+        yield statuses
+    finally:
         done.set()
         for thread in threads:
             thread.join()
-    times = len(statuses) * FLOOD_BATCH / max(1, resolved() - before)
-    scene.say(f"offered {times:.0f} times what was resolved; {statuses.count(429)} refusals; at most {peak} MB a node")
-    record.probe("checker", times >= 10, f"the overload is tenfold ({times:.0f})")
-    record.probe("overload", 429 in statuses, "an overload gets 429s")
-    record.probe("overload", peak <= MEMORY_MB, f"a node stays within its {MEMORY_MB} MB ({peak})")
+
+
+def flood_of_queries(scene):
+    """Far more searches than one core can answer. Each is answered or refused before a client would give up."""
+    node = scene.holder("node")
+    names = [scene.workload.writers.pick(scene.rng)["name"] for _ in range(5000)]
+    with node.on_one_core(), scene.fault([node]):
+        outcomes = crowd.search(node.host, node.port, scene.cluster.token, names, FLOOD_SECONDS)
+    scene.say(f"the searches got {dict(outcomes)}")
+    scene.record.probe("overload", outcomes.keys() <= {200, 429, 503}, f"no search times out ({outcomes})")
+    scene.record.probe("overload", outcomes[200], "an overloaded gateway still answers some")
 
 
 def slow_requests(scene):

@@ -3,7 +3,7 @@
 import fnmatch
 from functools import partial
 
-from . import abuse, limping, operations, outages, security, storage
+from . import abuse, limping, membership, operations, outages, security, storage
 
 
 class Kind:
@@ -36,6 +36,10 @@ def _outages():
 
 
 KINDS = {
+    "lose-founder": Kind(membership.lose_founder, "to come first"),
+    "grow-from-three": Kind(membership.grow_from_three, "to come first"),
+    "add-and-lose": Kind(membership.add_and_lose),
+    "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
     "two-at-once": Kind(outages.two_at_once),
     "split": Kind(outages.split, "namespaces"),
@@ -77,15 +81,19 @@ KINDS = {
     "refit-and-kill": Kind(operations.refit_and_kill),
     "ingest-command-and-kill": Kind(operations.ingest_command_and_kill),
     "overload": Kind(abuse.overload),
+    "overload-on-cramped-disks": Kind(abuse.overload_on_cramped_disks, "loop devices"),
+    "flood-of-queries": Kind(abuse.flood_of_queries),
     "slow-requests": Kind(abuse.slow_requests),
     "oversized-requests": Kind(abuse.oversized_requests),
     "strangers": Kind(security.strangers),
 }
+OPENINGS = ["lose-founder", "grow-from-three"]
+"""They strike a cluster that has only just been founded."""
 FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]
 
 
-def lacking(name, cluster):
+def lacking(name, cluster, number):
     """What this kind needs and the cluster lacks, or None."""
     if not cluster.distributed and name not in FOR_ONE_PROCESS:
         return "a cluster"
@@ -94,6 +102,7 @@ def lacking(name, cluster):
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
+        "to come first": number == 0,
         "six nodes": len(cluster.nodes) >= 6,
     }
     return next((need for need in KINDS[name].needs if not has[need]), None)
@@ -109,8 +118,10 @@ def matching(patterns):
 
 
 def shuffled(names, count, rng):
-    """Each kind once before any comes again. Overloads come last, since they leave every later stream long."""
-    plan = []
-    while len(plan) < count:
-        plan += rng.sample(names, len(names))
-    return sorted(plan[:count], key=lambda name: name == "overload")
+    """One opening, then each kind once before any comes again. Overloads come last: they leave every stream long."""
+    openings = [name for name in names if name in OPENINGS]
+    others = [name for name in names if name not in OPENINGS]
+    plan = rng.sample(openings, min(1, len(openings)))
+    while others and len(plan) < count:
+        plan += rng.sample(others, len(others))
+    return sorted(plan[:count], key=lambda name: name.startswith("overload"))

@@ -65,18 +65,27 @@ def _drain(scene, node):
 
 def refit_and_kill(scene):
     """The distributor dies while the model is fitted anew."""
-    _grow(scene, REFIT_IN_STEPS)
+    grow(scene, REFIT_IN_STEPS)
     node = scene.holder("distributor")
-    scene.expect("a refit is accepted", lambda: status_of(node.url, "/v1/refit", scene.cluster.token, b"") == 202)
+    ask_for_refit(scene)
     time.sleep(scene.rng.uniform(0, 6))
     node.kill()
     with scene.fault([node]):
         scene.outlast(node)
     node.start()
+    expect_no_refit(scene)
+
+
+def ask_for_refit(scene):
+    url = scene.holder("distributor").url
+    scene.expect("a refit is accepted", lambda: status_of(url, "/v1/refit", scene.cluster.token, b"") == 202)
+
+
+def expect_no_refit(scene):
     scene.expect("the refit ends", lambda: scene.cluster.status().get("snapshot", {}).get("refitting") is False)
 
 
-def _grow(scene, mentions):
+def grow(scene, mentions):
     writers = scene.workload.writers
 
     def grown():

@@ -57,19 +57,22 @@ def secrets_on_command_lines(cluster, record):
     )
 
 
-def secrets_in_logs(cluster, record):
-    """Once the cluster has stopped, and its logs are saved."""
+def search_logs(cluster, record):
+    """For secrets, and for harm that no client saw. Once the cluster has stopped, and its logs are saved."""
     known = [cluster.secret, cluster.token, *_lesser_tokens(cluster)]
     logs = [path for path in (cluster.folder / "logs").rglob("*") if path.is_file()]
     texts = ((path, path.read_text(errors="replace")) for path in logs)
-    leaks, starved = [], []
+    leaks, starved, outvoted = [], [], []
     for path, text in texts:
         if _shows_secret(text, known):
             leaks.append(str(path))
         if "OutOfMemoryError" in text:
             starved.append(str(path))
+        if "tree differs" in text:
+            outvoted.append(str(path))
     record.probe("security", not leaks, f"none of {len(logs)} logs has a secret {leaks}")
     record.probe("overload", not starved, f"no process ran out of memory {starved}")
+    record.probe("voters", not outvoted, f"no voter found that its tree differed {outvoted}")
 
 
 def _shows_secret(text, known):

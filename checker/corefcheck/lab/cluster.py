@@ -30,7 +30,7 @@ class Cluster:
         self.has_images = sandboxed and Image.available(folder)
         self.secret = secrets.token_hex(32)
         self.token = hmac.new(self.secret.encode(), b"token/admin", hashlib.sha256).hexdigest()
-        self._size = size
+        self.size = size
         self.shards = 2 * size
         self.backlog = backlog
         self._settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
@@ -40,9 +40,6 @@ class Cluster:
     def __enter__(self):
         (self.folder / "secret").touch(mode=0o600)
         (self.folder / "secret").write_text(self.secret)
-        self.nodes = [self._new_node() for _ in range(self._size)]
-        for node in self.nodes:
-            self._start(node)
         return self
 
     def __exit__(self, *_):
@@ -51,10 +48,15 @@ class Cluster:
         for node in list(self.nodes):
             self.remove(node)
 
+    def found(self, count):
+        self.nodes = [self._new_node() for _ in range(count)]
+        for node in self.nodes:
+            self._start(node)
+
     def add(self):
         node = self._new_node()
-        self.nodes.append(node)
         self._start(node)
+        self.nodes.append(node)
         return node
 
     def remove(self, node):

@@ -77,6 +77,11 @@ class Image(Folder):
                 except OSError:
                     step //= 4
 
+    def fill_but(self, free):
+        """Takes all but so many bytes, once."""
+        with open(self.path / "filler", "ab") as filler:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(self.path).free - free)
+
     def unfill(self):
         (self.path / "filler").unlink()
 

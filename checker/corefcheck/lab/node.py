@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 from ..waiting import wait_for
-from .sandbox import sh
+from .sandbox import sh, works
 
 
 class Node:
@@ -77,6 +77,20 @@ class Node:
             if (match := re.search(r"-Dcoref\.role=(\w+)", line))
         }
         return {**found, "supervisor": self._process.pid} if self.running else found
+
+    @contextlib.contextmanager
+    def on_one_core(self):
+        """As on the smallest machine that a node is made for."""
+        cores = sorted(os.sched_getaffinity(0))
+        self._confine(cores[-1:])
+        try:
+            yield
+        finally:
+            self._confine(cores)
+
+    def _confine(self, cores):
+        for pid in self._pids():
+            works("taskset", "--all-tasks", "--pid", "--cpu-list", ",".join(map(str, cores)), str(pid))
 
     def memory_mb(self):
         """Without mapped files, which the kernel can take back."""

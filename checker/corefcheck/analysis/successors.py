@@ -1,0 +1,32 @@
+"""A retired id leads to the entity that took most of its mentions, and on from there if that is retired too."""
+
+import collections
+
+from .history import Violation
+
+
+def retired_ids_lead_to_most_of_their_mentions(history):
+    """By the feed of merges, which `changes_are_those_of_the_assignments` holds to the snapshots."""
+    read, merges = set(), collections.defaultdict(dict)
+    for pages in history.listings("merges"):
+        if pages[-1]["body"]["next"] is None:
+            read.update(range(pages[0]["body"]["from"], pages[0]["body"]["to"] + 1))
+            for change in (change for page in pages for change in page["body"]["changes"]):
+                most = max(share["mentions"] for share in change["into"])
+                heirs = [share["entity"] for share in change["into"] if share["mentions"] == most]
+                merges[change["entity"]][change["epoch"]] = heirs
+    for exchange in history.answers("entity"):
+        wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
+        if epoch in read and answered not in (allowed := _successors(merges, wanted, 0, epoch)):
+            yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
+
+
+def _successors(merges, entity, after, until):
+    """Several, where shares were equal."""
+    retired = min((epoch for epoch in merges.get(entity, ()) if after < epoch <= until), default=None)
+    if retired is None:
+        return {entity}
+    return {last for heir in merges[entity][retired] for last in _successors(merges, heir, retired, until)}
+
+
+CHECKS = [retired_ids_lead_to_most_of_their_mentions]
