@@ -88,6 +88,9 @@ public record Keys(
         keys.add(Kind.VALUE.key(tokens[t], named.other, weights));
       }
     }
+    if (!named.hopeless) {
+      keys.add(named.clanKey); // Crowded, it may still be all that a bare name has.
+    }
     return keys.toArray();
   }
 

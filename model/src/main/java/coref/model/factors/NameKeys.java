@@ -11,6 +11,9 @@ final class NameKeys {
   /** In nats: where more than some seven entities hold a name's key, a value makes a better one. */
   private static final double CROWDED = 2;
 
+  /** And a key that more than some fifty hold hardly ever finds the right one. */
+  private static final double HOPELESS = 4;
+
   final Weights weights;
   final long wholeKey;
 
@@ -22,8 +25,10 @@ final class NameKeys {
   /** The clan's key: with the first initial, unless the clan is rare. */
   final long clanKey;
 
-  /** Whether too many hold that key. */
+  /** Whether many hold that key, and whether far too many do. */
   final boolean crowded;
+
+  final boolean hopeless;
 
   /** The other word with the clan's first letters, for when the rest of those are mistyped. */
   final long beginningKey;
@@ -55,6 +60,7 @@ final class NameKeys {
             : Kind.INITIAL.key(clan, name.first().charAt(0), weights);
     double nats = TraitValues.word(clanWord, weights) + (person ? TraitValues.INITIAL : 0);
     crowded = nats < weights.unique() - CROWDED;
+    hopeless = nats < weights.unique() - HOPELESS;
     wholeKey = wholeKey(name, weights);
   }
 
