@@ -43,11 +43,11 @@ public final class Candidate {
                 exit(curator);
               });
       election.awaitNextInLine();
-      Standby standby = Standby.prepare(node, curator);
+      Standby standby = Standby.prepare(node, curator, servers);
       LOG.info("Ready to lead");
       String leaderZnode = election.win();
       LOG.info("Elected as {}", leaderZnode);
-      new Term(node, curator, leaderZnode, standby, servers).serve();
+      new Term(node, curator, leaderZnode, standby).serve();
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

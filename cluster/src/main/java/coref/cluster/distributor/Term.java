@@ -44,13 +44,9 @@ final class Term {
   private final Notices notices;
   private long healthyAt = System.nanoTime();
   private boolean sharedFault;
+  private boolean hasPublished;
 
-  Term(
-      NodeConfig node,
-      CuratorFramework curator,
-      String leaderZnode,
-      Standby standby,
-      Candidate.Connector servers)
+  Term(NodeConfig node, CuratorFramework curator, String leaderZnode, Standby standby)
       throws IOException {
     this.node = node;
     this.driver = standby.driver();
@@ -65,10 +61,15 @@ final class Term {
             leaderZnode,
             members::get,
             storage.pointer(),
-            servers.connect(members),
+            standby.servers(),
             node.lostAfter().dividedBy(2));
     placer.advance();
     driver.follow(placer::current);
+    if (storage.pointer().latest().epoch() > 0 && node.cores() == 1) {
+      // For a minute this JVM is cold and takes much of the core, and it has no first model to fit.
+      Niceness.DISTRIBUTOR_COMPILER.applyToCompiler();
+      driver.expectSlow(node.id());
+    }
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(
@@ -119,7 +120,11 @@ final class Term {
 
   private void beforePublishing(Manifest next) throws InterruptedException {
     placer.loadAhead(next);
-    Niceness.DISTRIBUTOR.assume();
+    if (!hasPublished) {
+      hasPublished = true;
+      Niceness.DISTRIBUTOR.assume();
+      Niceness.DISTRIBUTOR_COMPILER.applyToCompiler();
+    }
   }
 
   private void runEpochs() {

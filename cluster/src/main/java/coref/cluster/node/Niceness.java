@@ -30,6 +30,9 @@ public enum Niceness {
   /** Every stage waits for it, so it goes before the executor. */
   DISTRIBUTOR(3),
 
+  /** It takes as much of the core as the rest of a young distributor, and speeds up little. */
+  DISTRIBUTOR_COMPILER(10),
+
   /**
    * A third of a server thread's share. At 10, an overload of queries all but stopped the epochs.
    */

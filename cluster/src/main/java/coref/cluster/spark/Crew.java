@@ -120,6 +120,10 @@ final class Crew {
     paces.observe(nanosAShard);
   }
 
+  synchronized void expectSlow(String node) {
+    paces.expectSlow(node);
+  }
+
   synchronized double pace(Seat seat) {
     return paces.of(seat.node);
   }

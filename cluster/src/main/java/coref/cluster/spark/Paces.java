@@ -35,6 +35,10 @@ final class Paces {
     double pace = 1;
     boolean surprised;
 
+    double estimate() {
+      return (taken + PRIOR_NANOS) / (typical + PRIOR_NANOS);
+    }
+
     void add(double nanos, double typicalNanos) {
       if (nanos > PRIOR_NANOS) {
         boolean again = surprised;
@@ -65,11 +69,19 @@ final class Paces {
           if (nanos.containsKey(node)) {
             evidence.add(nanos.get(node), typical);
           }
-          double pace = (evidence.taken + PRIOR_NANOS) / (evidence.typical + PRIOR_NANOS);
+          double pace = evidence.estimate();
           if (Math.max(pace / evidence.pace, evidence.pace / pace) > LEAST_CHANGE) {
             evidence.pace = pace;
           }
         });
+  }
+
+  /** As if it had just been found ten times slower than the others. */
+  void expectSlow(String node) {
+    Evidence evidence = new Evidence();
+    evidence.add(20 * PRIOR_NANOS, 2 * PRIOR_NANOS);
+    evidence.pace = evidence.estimate();
+    nodes.put(node, evidence);
   }
 
   double of(String node) {

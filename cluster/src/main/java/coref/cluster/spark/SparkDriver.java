@@ -49,6 +49,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     this.placement = placement;
   }
 
+  /** Gives a node no shards at first, and then as many as it proves to manage. */
+  public void expectSlow(String node) {
+    crew.expectSlow(node);
+  }
+
   @Override
   public EpochWorkers begin(Manifest base, long mentions) {
     Lineage lineage = new Lineage(base, Plan.of(base, mentions, hops));

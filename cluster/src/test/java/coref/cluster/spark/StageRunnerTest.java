@@ -181,6 +181,17 @@ class StageRunnerTest {
   }
 
   @Test
+  void aNodeThatIsExpectedToBeSlowHasToEarnItsShards() throws IOException {
+    SimulatedSpark spark = new SimulatedSpark(site, 8, 32, ONE_HOP);
+    spark.crew.expectSlow("node_0");
+    assertThat(shardsInNextStage(spark)).doesNotContainKey("node_0");
+    for (int i = 0; i < 6; i++) {
+      epoch(spark, 0);
+    }
+    assertThat(shardsInNextStage(spark).values()).containsOnly(4);
+  }
+
+  @Test
   void aNodeThatTurnsSlowLosesItsShardsAfterTwoStages() throws IOException {
     SimulatedSpark spark = new SimulatedSpark(site, 8, 32, ONE_HOP);
     spark.nanosAShard /= 10;
