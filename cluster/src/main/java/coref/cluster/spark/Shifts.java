@@ -23,7 +23,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
  * The driver's side of the {@link Shift}s. Spark is given more of them than there are cores, so it
  * starts one on each core that joins. Its own continuous streaming has tasks that stay like these.
  *
- * <p>A Spark job for each stage cost ten times as much (journal/shifts.md).
+ * <p>A Spark job for each stage cost several times as much (journal/shifts.md).
  */
 final class Shifts extends SparkListener implements Courier {
   static final String INBOX = "shifts";

@@ -32,6 +32,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     spark = new SparkContext(new SparkConf());
     Doorkeeper.guard(spark.env().rpcEnv());
     Doorkeeper.guard(spark.env().blockManager().blockTransferService());
+    InlineBroadcasts.install(spark.env().broadcastManager());
     // It keeps the history for a web page that is turned off.
     spark.removeSparkListener(spark.statusStore().listener().get());
     Duration patience = Duration.ofMillis(spark.conf().getTimeAsMs("spark.coref.executorWait"));

@@ -77,7 +77,7 @@ final class Barriers implements Courier {
           millis / STAGES,
           100 - 100 * busy / (millis * nodes),
           NANOSECONDS.toMillis(cpu) / STAGES,
-          courier.orderBytes / STAGES >> 10);
+          courier.orderBytes / STAGES / 1024);
     }
     courier.clock.shutdownNow();
   }
