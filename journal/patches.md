@@ -63,3 +63,23 @@ With the writing halved, look-ups are the larger part: 20% of an executor's CPU 
 
 Stages ask for keys in ascending order. A table now reads ahead while they come within 8 KB of each other, and goes on from its last place in a block. A stage's writes stay in a list while they ascend. With all files cached (`DayBench`, a million, a shared 32-core Xeon VM),
 reading ahead alone gained nothing, and all three took look-ups and packing from 21% of the tasks' CPU to 17%.
+
+Each compressed table has a dictionary, which takes about 100 KB in every process that opens it, and there are now more files. So a process holds equal ones once, and smaller tables
+borrow. Two shards of 560,000 mentions had 166 such tables and 144 different dictionaries, and then 80, at the same size on disk.
+
+## On real nodes
+
+Four VMs of one core, 4 GiB and 8 GiB of disk (AMD EPYC), 16 shards, no queries, one run each. Others' work changed between the two commits, the directory above all.
+
+    bench/ladder/client HOSTS --mentions 12000000 --days 5 --queries 0 --no-verify --seed 70     # 10000000 at fc80200
+
+| | `fc80200` | `7859e8f` |
+| --- | --- | --- |
+| written for each mention in the tenth epoch of the load | 1,700 B | 920 B |
+| that epoch, seconds | 85 | 85 |
+| a day of 3% at 3 million a node | not run | 58 to 60 s, of which 16 in `Index+WriteSegments` |
+| the fullest disk, at about 2.5 million a node | 5,975 MiB | 5,536 MiB |
+| by the end of a load of 3 million | | 6,360 MiB |
+
+**The load was no faster.** Half the bytes took the stage from about 28 s to 24, which is far less than 70 ns a byte had promised: making patches takes half of the writer's CPU, the new directory's stage is dearer, and each file has its fixed cost.
+The days' 880 to 1,270 bytes a mention flatter us, since merging was starved then, and for the same reason the disk went on to 7,000 MiB in the five days. A fifth day took 86 s.

@@ -183,9 +183,11 @@ public final class Compactor {
       List<Layer> beneath = merge.bottom() ? List.of() : layers.subList(0, merge.inputs().get(0));
       files.add(() -> write(inputs, merge.slice(), beneath, inputs));
     }
-    List<Layer> lenders = luck < NEW_DICTIONARY ? List.of() : layers;
     List<Layer> beneath = layers.subList(0, kept);
     for (Slice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
+      // One file trains, and the last, since the newest lender is the one that counts.
+      boolean trains = luck < NEW_DICTIONARY && slice.last() == whole.last();
+      List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(delta, slice, beneath, lenders));
     }
     List<Optional<Segment>> written = Pools.runAll(writers, files);

@@ -22,10 +22,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class TextCodec {
   /** A table is large from this many bytes on. */
-  static final int LARGE_BYTES = 4 << 20;
+  static final int LARGE_BYTES = 1 << 20;
 
-  /** From this size on, a trained dictionary saves more than it takes. */
-  static final int WORTH_A_DICTIONARY = 1 << 20;
+  /** From this size on, a trained dictionary saves what it takes, and readers can share it. */
+  static final int WORTH_A_DICTIONARY = 256 << 10;
 
   private static final int SAMPLE_BYTES = 1 << 20;
   private static final int DICTIONARY_BYTES = 64 << 10;
