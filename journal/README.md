@@ -9,12 +9,13 @@ and some throwaway prototypes from before this repository.
 
 - Skew: [one name on a quarter of the mentions, and one entity](skew.md)
 - Reshuffling: [what the search proposes, and who owns what](moves-and-placement.md), with the paper's baselines
-- Waste: [where the search's time went](search-cost.md), and [what a day's mention costs it](newcomers.md)
+- Waste: [where the search's time went](search-cost.md), [placing before sampling](placing-before-sampling.md), and [what a day's mention costs it](newcomers.md)
 
 **The model and the data**
 
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
+- [Rereading the model](rereading-the-model.md)
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
 - [One fact in two forms](one-fact-in-two-forms.md)

@@ -68,3 +68,42 @@ as system properties (`da35fc7`; a scratch harness, on the Xeon VM). CPU is that
 
 Epochs cost .011 of recall, and winning it back doubles the search. We left the limits as they were. The missed pairs that we read gained only a few
 nats, though a person would not hesitate over them. That led back to the model: [one fact in two forms](one-fact-in-two-forms.md) gave twice as much.
+
+## A second look: everything had become common
+
+On real clusters recall went on falling: .905 at 24 million, .835 at 384. So we read more errors, now
+with one clan in 200 of 200 million (`bench/vast/run X 200000000 200`, 1.5 million mentions). Trials ran on
+173,000 of those, whole entities of a fifth of the clans, with changed constants that were not committed.
+
+Pairs of two mentions each, with one name and one employer, were paying up to 7 nats of *spread*. A value
+counted as common if more than seven entities had it. The sample cannot vouch for a rarity beyond 11 to
+16 nats, so among 50 million entities nearly every value was common, and counted four times as much as at a
+million. But spread is about sharing a value with a namesake by chance, and that does not get likelier
+because strangers elsewhere have it too. Now a value rarer than 10 nats is never common. Keys still need
+to know that it is crowded, so a token has a bit for each.
+
+| on the 173,000 | precision | recall |
+| --- | --- | --- |
+| before | .981 | .893 |
+| half the spread | .979 | .906 |
+| no spread | .974 | .918 |
+| a uniform sample ten times as large: a model of 1.9 MB | .978 | .911 |
+| **common only below 10 nats** | .977 | .915 |
+| that, and the larger sample | .972 | .926 |
+| **that, and values take a name's weaker keys from seven holders on, not fifty** | .978 | .921 |
+| *each of these against the first row:* | | |
+| 14 keys a mention | .981 | .901 |
+| six rounds; 20 candidates; 12 inside a worker | .981 | .893 to .894 |
+
+We had expected the larger sample to be the cure. It buys what one constant does, for ten times the fit.
+
+With [one fact in two forms](one-fact-in-two-forms.md), the whole cut went from .979 / .902 (`fc80200`) to
+**.975 / .941** (`9be47a8`). At a million mentions these two changes are worth .0002. The price is .004 of
+precision, in a corpus where it is still higher than at a million.
+
+**What we broke.** Without their first word as a key, bare affiliation strings fell from .75 to .66; only
+`bench/accuracy`'s variants showed it. A mention that has room now keeps that key, last.
+
+**The hot name** is another matter. With 473,000 mentions of one name, precision is .979 and recall .747. Of the
+.25 lost, .22 is pieces that would lose score by joining: the name is worth nothing, and a shared home or
+employer alone does not pay the prior. We left that as it is.
