@@ -17,7 +17,7 @@ their share of the profile.
 
 | change | why it paid |
 | --- | --- |
-| A slot is one value and a count, until mentions disagree; then three arrays. `Election` scores a change in a thread's own scratch rows | It was a dozen objects, and asking for a gain made the change and took it back |
+| A slot is one value and a count, until mentions disagree; then three arrays. `Recount` scores a change in a thread's own scratch rows | It was a dozen objects, and asking for a gain made the change and took it back |
 | A value stays packed until it is compared. A thread remembers its last names and comparisons (`Memo`) | Most values are only counted and written again. An entity's mentions repeat one name, whose keys are now worked out once |
 | `gainAbove` judges a pair by its circumstances and its commonest values, the name last | 72% of pairs stop there |
 | Words are hashed where they lie. Plain JSON lines take a short cut; attributes are one array | Summarizing went from 13 s to about 6 |

@@ -100,7 +100,7 @@ public final class ByteReader {
   /** What {@link ByteWriter#fixed} wrote in two bytes. */
   public int fixed16() {
     int at = take(2);
-    return buffer[at] & 0xFF | (buffer[at + 1] & 0xFF) << 8;
+    return (buffer[at] & 0xFF) | (buffer[at + 1] & 0xFF) << 8;
   }
 
   public int fixed32() {

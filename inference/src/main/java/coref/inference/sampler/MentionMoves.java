@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  * Metropolised Gibbs step (Biometrika, 1996). At zero temperature that is the best place.
  */
 record MentionMoves(
-    OwnedEntities entities, Candidates candidates, SplittableRandom random, Effort effort) {
+    OwnedEntities entities, Destinations destinations, SplittableRandom random, Effort effort) {
 
   /** At a temperature of 1, a place that loses this much is never proposed. */
   private static final long HOPELESS = 7L * Model.NAT;
@@ -22,7 +22,7 @@ record MentionMoves(
   boolean propose(int part, double temperature, Move move) {
     IntList moving = IntList.of(part);
     Entity home = entities.entityOf(part);
-    List<Entity> places = candidates.of(part, moving);
+    List<Entity> places = destinations.of(part, moving);
     int alone = places.size();
     int present = home.parts.size() == 1 ? alone : places.indexOf(home);
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {

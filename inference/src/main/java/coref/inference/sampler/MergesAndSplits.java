@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
  * that this dealing would have made the two entities.
  */
 record MergesAndSplits(
-    OwnedEntities entities, Candidates candidates, SplittableRandom random, Effort effort) {
+    OwnedEntities entities, Destinations destinations, SplittableRandom random, Effort effort) {
 
   /** A dealing costs the entity's size, and while annealing any of its parts may ask for one. */
   private static final int LARGEST_RANDOM = 12;
@@ -31,7 +31,7 @@ record MergesAndSplits(
 
   /** Takes the part and a neighbour: merges their entities, or splits the one that they share. */
   boolean proposeAtRandom(int part, double temperature, Move move) {
-    int other = candidates.neighbour(part);
+    int other = destinations.neighbour(part);
     Entity ours = entities.entityOf(part);
     Entity theirs = entities.entityOf(other);
     if (other == part
@@ -56,7 +56,7 @@ record MergesAndSplits(
     }
     Entity best = null;
     long most = 0;
-    for (Entity other : candidates.of(entity)) {
+    for (Entity other : destinations.of(entity)) {
       effort.score(Math.min(entity.summary.size(), other.summary.size()));
       long gain = entity.summary.gainAbove(other.summary, most);
       if (gain > most) {

@@ -30,7 +30,7 @@ public final class OwnedEntities {
 
     boolean borrowed;
 
-    // The notes of Candidates and of Agenda.
+    // The notes of Destinations and of Agenda.
     int drawn;
     int votedIn;
     float votes;

@@ -9,12 +9,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * Finds new mentions their obvious places, one after another, among the entities that those before
  * them have formed. Most have one good place and no other, and so are never sampled.
  */
-record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
+record Placing(OwnedEntities entities, Destinations destinations, Effort effort) {
   /** A place that wins by less than this may lose once more mentions have come. */
   private static final long MARGIN = 4L * Model.NAT;
 
   /** How clear a part's place is. */
-  enum Prospect {
+  enum Clarity {
     /** The move to it has been set. */
     OBVIOUS,
     DOUBTFUL,
@@ -23,12 +23,12 @@ record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
   }
 
   /** Looks for the place of a part that stands alone. */
-  Prospect propose(int part, Move move) {
+  Clarity propose(int part, Move move) {
     Summary summary = entities.entityOf(part).summary;
     Entity best = null;
     long most = 0;
     long second = 0;
-    for (Entity place : candidates.before(part)) {
+    for (Entity place : destinations.before(part)) {
       effort.score(Math.min(summary.size(), place.summary.size()));
       long gain = place.summary.gainAbove(summary, Math.max(0, most - MARGIN));
       second = Math.max(second, Math.min(most, gain));
@@ -38,9 +38,9 @@ record Placing(OwnedEntities entities, Candidates candidates, Effort effort) {
       }
     }
     if (most - second < MARGIN) {
-      return best == null ? Prospect.NONE : Prospect.DOUBTFUL;
+      return best == null ? Clarity.NONE : Clarity.DOUBTFUL;
     }
     move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
-    return Prospect.OBVIOUS;
+    return Clarity.OBVIOUS;
   }
 }

@@ -52,11 +52,11 @@ public final class Sampler {
     acceptance = new Acceptance(random);
     index = new KeyIndex(entities);
     agenda = new Agenda(entities, index);
-    Candidates candidates = new Candidates(entities, index, random, tactics.informed());
-    placing = new Placing(entities, candidates, effort);
-    mentions = new MentionMoves(entities, candidates, random, effort);
-    subEntities = new SubEntityMoves(entities, index, candidates, random, effort);
-    mergesAndSplits = new MergesAndSplits(entities, candidates, random, effort);
+    Destinations destinations = new Destinations(entities, index, random, tactics.informed());
+    placing = new Placing(entities, destinations, effort);
+    mentions = new MentionMoves(entities, destinations, random, effort);
+    subEntities = new SubEntityMoves(entities, index, destinations, random, effort);
+    mergesAndSplits = new MergesAndSplits(entities, destinations, random, effort);
   }
 
   /** New mentions, each alone, in the order for {@link #place}: the most telling first. */

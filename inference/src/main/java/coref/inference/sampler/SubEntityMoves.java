@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 record SubEntityMoves(
     OwnedEntities entities,
     KeyIndex index,
-    Candidates candidates,
+    Destinations destinations,
     SplittableRandom random,
     Effort effort) {
 
@@ -34,7 +34,7 @@ record SubEntityMoves(
     IntList moving = holders(home, block);
     int held = moving.size();
     moving.removeIf(holder -> holder != part && random.nextDouble() < STAYS);
-    List<Entity> places = candidates.of(part, moving);
+    List<Entity> places = destinations.of(part, moving);
     boolean whole = moving.size() == home.parts.size();
     if (whole ? places.isEmpty() : !places.contains(home)) {
       return false;
@@ -63,7 +63,7 @@ record SubEntityMoves(
       boolean useful = moving.size() > 1 && moving.size() < home.parts.size();
       if (useful && !tried.contains(moving.hashCode())) {
         tried.add(moving.hashCode());
-        if (proposeBest(moving, candidates.of(part, moving), move) && move.delta > 0) {
+        if (proposeBest(moving, destinations.of(part, moving), move) && move.delta > 0) {
           return true;
         }
       }

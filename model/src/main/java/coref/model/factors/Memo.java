@@ -10,7 +10,7 @@ final class Memo {
   private static final int LINKS = 1 << 11;
 
   /** Working room for changing a slot. */
-  final Election election = new Election(this);
+  final Recount recount = new Recount(this);
 
   private final Value[] values = new Value[VALUES];
 

@@ -71,7 +71,7 @@ public final class Slot {
   public long scoreWith(Slot other, int sign) {
     return isUnanimousWith(other)
         ? noise.term(leader, Link.NONE, mentions + sign * other.mentions)
-        : Memo.get().election.score(this, other, sign);
+        : Memo.get().recount.score(this, other, sign);
   }
 
   /**
@@ -147,16 +147,16 @@ public final class Slot {
   }
 
   private void elect(Slot other, int sign) {
-    Election election = Memo.get().election;
-    score = election.score(this, other, sign);
+    Recount recount = Memo.get().recount;
+    score = recount.score(this, other, sign);
     if (ballot == null) {
       ballot = new Ballot(4);
       ballot.append(leader, mentions, Link.NONE);
     }
-    election.commit(ballot);
-    mentions = election.total;
-    terms = election.terms;
-    dissent = election.dissent;
+    recount.commit(ballot);
+    mentions = recount.total;
+    terms = recount.terms;
+    dissent = recount.dissent;
     leader = ballot.leaders == 0 ? null : ballot.values[0];
     ballot = ballot.distinct > 1 ? ballot : null;
   }

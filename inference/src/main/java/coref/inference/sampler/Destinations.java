@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  * <p>The draws do not depend on the partition, and the parts that would move cast no vote. So a
  * move and its reverse see the same candidates. A block of any size costs the same.
  */
-final class Candidates {
+final class Destinations {
   private static final int WHOLE_BLOCK = 6;
   private static final int DRAWS = 3;
   private static final int KEPT = 6;
@@ -29,7 +29,7 @@ final class Candidates {
   private int draw;
   private int ballot;
 
-  Candidates(OwnedEntities entities, KeyIndex index, SplittableRandom random, boolean informed) {
+  Destinations(OwnedEntities entities, KeyIndex index, SplittableRandom random, boolean informed) {
     this.entities = entities;
     this.index = index;
     this.random = random;

@@ -7,7 +7,7 @@ import static coref.model.factors.Ballot.MOST_LEADERS;
  * the slot's contenders, then the other values that the change touches. If the leaders change, any
  * value may be explained differently, and all of them become rows.
  */
-final class Election {
+final class Recount {
   private final Memo memo;
   private Noise noise;
 
@@ -31,7 +31,7 @@ final class Election {
   long terms;
   long dissent;
 
-  Election(Memo memo) {
+  Recount(Memo memo) {
     this.memo = memo;
   }
 
