@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -16,14 +18,30 @@ import java.util.concurrent.ThreadFactory;
  * interrupt.
  */
 public final class Pools {
+  private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+
   private Pools() {}
+
+  /** The {@link #daemons} that are alive. */
+  public static Set<Thread> threads() {
+    return Set.copyOf(THREADS);
+  }
 
   public static ThreadFactory daemons(String name) {
     return task -> {
-      Thread thread = new Thread(task, name);
+      Thread thread = new Thread(() -> runListed(task), name);
       thread.setDaemon(true);
       return thread;
     };
+  }
+
+  private static void runListed(Runnable task) {
+    THREADS.add(Thread.currentThread());
+    try {
+      task.run();
+    } finally {
+      THREADS.remove(Thread.currentThread());
+    }
   }
 
   public static <T> List<T> runAll(ExecutorService pool, List<Callable<T>> tasks) {

@@ -2,10 +2,12 @@ package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.store.Pools;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,7 @@ final class StallGuard {
     AtomicLong lastCpu = new AtomicLong(-1);
     Runnable check =
         () -> {
-          long cpu = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
+          long cpu = cpuNanos(thread);
           if (cpu > 0 && lastCpu.getAndSet(cpu) == cpu) {
             Exception where = new Exception(thread.getName());
             where.setStackTrace(thread.getStackTrace());
@@ -34,5 +36,12 @@ final class StallGuard {
           }
         };
     return timer.scheduleWithFixedDelay(check, 1, PATIENCE_SECONDS, SECONDS);
+  }
+
+  /** With that of the {@link Pools}, since a task only waits while they write its segments. */
+  static long cpuNanos(Thread task) {
+    return Stream.concat(Stream.of(task), Pools.threads().stream())
+        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
+        .sum();
   }
 }
