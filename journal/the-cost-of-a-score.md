@@ -1,5 +1,7 @@
 # The cost of a score
 
+[The last section](#a-second-pass) has newer figures.
+
 **The problem.** `coref resolve` took about as much CPU as a tuned Splink, and the aim is a tenth.
 The same code is half of a day's inference on a cluster. A profile (async-profiler, a million
 ordinary mentions, 147 CPU-seconds at `74c4460`) had no single culprit: gains 37 s, summarizing 13,
@@ -77,3 +79,39 @@ later sampling 4, reading 3. No method has more than 5%. A run allocates 41 GB, 
 small tables miss the cache. A tenth of Splink's would be 14 s, which the compiler and the fit alone
 exceed. It would take a corpus of many millions to spread those, and stages that pass no bytes within
 one process, which would give up running the same code as a cluster.
+
+## A second pass
+
+The profile of `fc80200` (async-profiler, the ordinary million, `--threads 4`), and the same after this pass.
+The machine was busier the second time, and by then the model [read more](one-fact-in-two-forms.md) of each mention.
+
+| CPU-seconds | before | after | what changed |
+| --- | --- | --- | --- |
+| Gather | 15.2 | 10.1 | [placing before sampling](placing-before-sampling.md) |
+| Score | 13.7 | 10.4 | no parts are tried where a merge loses 50 nats: that was 40% of the tries, for 10% of what they found |
+| Dispatch: features and weights | 11.4 | 11.2 | |
+| Probe, Offer, Place, Own | 13.3 | 9.7 | a key that one new entity alone looks by is passed over |
+| Read, Admit, Survey | 11.3 | 5.2 | attributes go from JSON to rows as bytes; local rows lie in sorted arrays, not hash tables |
+| the fit | 5.5 | 5.4 | |
+| the compilers, the collector, fresh pages, starting and writing | 26.7 | 21.7 | only the command that is asked for is set up |
+| all | 97 | 74 | |
+
+[The comparison](../docs/comparison.md) has the times on an idle machine. We had set out to halve them, and did not.
+
+**What did not pay.**
+
+- *Twelve sets of JVM options*, three runs each, seven at a time on an idle 32-core EPYC VM, against 77 s: later
+  compilation (85), no first tier (82), fewer optimizations (76), more inlining (80), a young generation of 24 or 96 MB
+  with either collector (81 to 88), no AVX-512 (76). The compiler's time is spread over 1,500 methods, none above 4%.
+- *Allocation is not the cost.* With a young generation of 6 MB, which stays in the cache, the stages took 15.4 s against 17.7,
+  and the collector took that back many times over.
+- *Touching sixteen messages ahead*, so that their cache misses overlap, saved 0.3 s of 74. Not committed.
+- *Fewer offers.* Five candidates for eight saved a fifth of them, and cost .0006 to .0008 of F1. Dropping those that share one
+  crowded key saved as many, and cost historical_50k .002.
+
+**One factor, elsewhere.** `coref serve` had never been given the options for less inlining. Loading 100,000 mentions
+and three days, its optimizing compiler took 86 CPU-seconds of 128; with them, 14 of 56.
+
+**Why not a tenth.** That is 14 s. Compiling, fitting and starting take more than that before the first mention is placed, and no stage
+has more than a sixth of the rest. Only a program that is compiled ahead, with features read straight from bytes and no messages, could get
+near it, and it would not be the code that the cluster runs.
