@@ -50,6 +50,7 @@ and some throwaway prototypes from before this repository.
 - [Room: mentions first](room.md)
 - [Patches: write what changed in a row](patches.md)
 - [Searching by name without asking every shard](name-search.md)
+- [A search in one step](search-in-one-step.md)
 
 **The promises**
 

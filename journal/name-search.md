@@ -5,9 +5,12 @@ narrow by attribute. The index has to follow merges, splits and revisions in eve
 that follows the changes. One name may belong to a million entities and one entity may have millions
 of mentions. And on 1,000 nodes a query may touch a few shards, never all.
 
+This is the first design. Its keys and profiles remain; its lists and its four steps gave way to
+[a search in one step](search-in-one-step.md).
+
 All figures: a 32-core Xeon VM at 2.3 GHz, shared with other work (load 40 to 90), so they are CPU
 times and good to about a quarter. 8 shards, real segments, the planted truth as the assignment,
-searches answered in one process with no network: `bench/directory/run 2000000`.
+searches answered in one process with no network: `bench/directory/run 2000000` at `fc80200`.
 
 ## What we built
 

@@ -123,7 +123,7 @@ final class SegmentTest {
   void aScanOfAGroupFindsItsRowsAndReadsNoBlockWithoutAny() throws IOException {
     long within = (1L << Table.GROUP_BITS) - 1;
     LongSupplier evenGroups =
-        () -> 2L * random.nextInt(50) << Table.GROUP_BITS | (uniform() & within);
+        () -> (2L * random.nextInt(50)) << Table.GROUP_BITS | (uniform() & within);
     NavigableMap<Long, byte[]> rows = rows(400, evenGroups);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     SegmentWriter writer = new SegmentWriter(out, true);
