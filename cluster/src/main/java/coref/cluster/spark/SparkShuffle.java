@@ -3,6 +3,7 @@ package coref.cluster.spark;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import coref.cluster.spark.Block.Holder;
 import coref.store.DiskReserve;
@@ -25,11 +26,9 @@ import java.util.SortedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.client.StreamCallback;
-import org.apache.spark.network.client.TransportClientFactory;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManager;
@@ -58,7 +57,7 @@ final class SparkShuffle implements Shuffle {
     }
   }
 
-  private final TransportClientFactory connections;
+  private final BlockConnections connections;
   private final IndexShuffleBlockResolver resolver;
   private final Holder holder;
   private final List<Long> tasks = new ArrayList<>();
@@ -66,13 +65,7 @@ final class SparkShuffle implements Shuffle {
 
   SparkShuffle(SparkEnv spark) {
     BlockManager blocks = spark.blockManager();
-    try {
-      connections =
-          (TransportClientFactory)
-              FieldUtils.readField(blocks.blockTransferService(), "clientFactory", true);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("This version of Spark connects in another way", e);
-    }
+    connections = new BlockConnections(blocks);
     resolver = (IndexShuffleBlockResolver) spark.blockingShuffleManager().shuffleBlockResolver();
     BlockManagerId id = blocks.blockManagerId();
     holder = new Holder(id.executorId(), id.host(), id.port());
@@ -131,12 +124,17 @@ final class SparkShuffle implements Shuffle {
     Map<Boolean, List<Block>> byOwn =
         wanted.stream().collect(partitioningBy(block -> block.holder().equals(holder)));
     for (Block block : byOwn.get(false)) {
-      try {
-        connections.createClient(block.holder().host(), block.holder().port()).stream(
-            idOf(shuffle, block).name(), new Download(block, arrivals));
-      } catch (IOException | RuntimeException e) {
-        throw new UndeliveredException(block, e.toString());
-      }
+      Download download = new Download(block, arrivals);
+      String name = idOf(shuffle, block).name();
+      var unused =
+          connections
+              .to(block.holder())
+              .thenAccept(connection -> connection.stream(name, download))
+              .exceptionally(
+                  failure -> {
+                    download.onFailure(name, Throwables.getRootCause(failure));
+                    return null;
+                  });
     }
     for (Block block : byOwn.get(true)) {
       ManagedBuffer file = resolver.getBlockData(idOf(shuffle, block), Option.empty());
