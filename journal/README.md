@@ -67,7 +67,9 @@ and some throwaway prototypes from before this repository.
 - [Spark without a master](spark-without-a-master.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
 - [One exchange, from three nodes to a thousand](one-exchange.md)
+- [Shifts: a stage is no longer a Spark job](shifts.md)
 - [Slow nodes get fewer shards](slow-nodes.md)
+- [Free cores take over shards](taking-over-shards.md)
 - [Losing a node at peak load](losing-a-node-at-peak.md)
 - [Removing the squares, without cells](squares-without-cells.md)
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)

@@ -1,5 +1,7 @@
 # One exchange, from three nodes to a thousand
 
+Since this was written, tasks have stopped being [Spark's](shifts.md), and mail is [filed by shard](taking-over-shards.md).
+
 **The problem.** We had two ways to run an epoch ([the cost of a stage](the-cost-of-a-stage.md)), and each was bad at something.
 
 | | a task for each shard | a task for each core |

@@ -1,5 +1,7 @@
 # Slow nodes get fewer shards
 
+[A later entry](taking-over-shards.md) mends the miss below, and shortens the barriers.
+
 **The problem.** Every stage waits for its slowest node. One that runs ten times slower may make a catch-up only 1.3 times as long.
 And nodes that are merely twice as slow are common: on real machines with [the new exchange](one-exchange.md) (`d64fbab`), cores waited at barriers for 54% of the
 stages' time, and the same one or two nodes ended most stages.
