@@ -1,5 +1,7 @@
 # Losing a node at peak load
 
+The [last section](#with-shifts) has the present figures.
+
 **The problem.** On eight one-core nodes under 2,000 queries and 1,040 mentions a second, the independent checker found an epoch
 45 s late after a voter's node was cut off (we allow 20), and 97 s late after the distributor's node was lost (we allow 60).
 
@@ -65,3 +67,23 @@ That verdict rests on one run, and may have been hasty. In the next run without 
 What is left is 10 to 14 s for the session, and an epoch that holds 40 s of mentions and runs on seven nodes, one of them busy with a cold driver.
 **The 60 s are not reliably met:** once 52, once 66. Next we would try the rehearsal again, at a low priority and only in a calm cluster, and
 give the distributor's node no shards in its first epoch.
+
+## With shifts
+
+[Shifts](shifts.md) took Spark's scheduler out of an epoch, and with it most of what a new driver had to compile. The same kind of nodes, 2,000 queries a second from a client
+that had only one core and was saturated, and one run for each row. Epochs took 5 to 9 s before each fault.
+
+| fault | commit | base, mentions a second | late |
+| --- | --- | --- | --- |
+| a voter's node paused for 25 s | `da6cf52` | 300,000, 1,040 | 10 s |
+| the node of the distributor and of ZooKeeper's leader paused for 45 s | `da6cf52` | 300,000, 1,040 | 36 s |
+| a node without a voter killed | `ba56dbd` | 1 million, 1,200 | 3 s, and 8 s when it came back |
+| the distributor's node killed, twice | `ba56dbd` | 1 million, 1,200 | 31 s and 31 s |
+
+Of the last two, 10 s were the session, 5 s the executors' joining, 15 to 19 s the epoch, and 2 to 5 s its publication. No executor's process ended.
+
+`ba56dbd` also has the standby open its connections' event loop, lowers the new distributor's optimizing compiler to nice 10, and gives its node only those shards
+that no other can run. We did not time these apart. We did not try the rehearsal again: it could shorten only the 5 s and part of the epoch.
+
+**These clusters had room.** Where queries leave the executors so little that an epoch takes 30 s, the checker saw no snapshot for over 90 s after the
+distributor was killed (`a4f380b`). The epoch that is done again then has twice the mentions, on seven nodes. We have not measured that case since.
