@@ -27,4 +27,9 @@ interface Courier {
    *     executor is gone may never reply
    */
   List<Errand> send(int shuffle, Work work, List<Task> tasks, BiConsumer<Integer, Reply> replies);
+
+  /** The clock by which tasks are timed. */
+  default long nanoTime() {
+    return System.nanoTime();
+  }
 }

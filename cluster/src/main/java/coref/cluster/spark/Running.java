@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** A task under way, as far as the driver knows. Times are those of {@link System#nanoTime}. */
+/** A task under way, as far as the driver knows. Times are those of {@link Courier#nanoTime}. */
 final class Running {
   final Step step;
   final Seat seat;

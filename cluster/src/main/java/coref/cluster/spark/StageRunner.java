@@ -143,7 +143,7 @@ final class StageRunner {
             return Lineage.bytesToFetch(step, shard, seat.executor());
           }
         };
-    Map<Integer, Seat> given = new Relief(live, helpers, System.nanoTime()).find(tasks.done(step));
+    Map<Integer, Seat> given = new Relief(live, helpers, tasks.now()).find(tasks.done(step));
     launch(step, List.copyOf(given.keySet()), given::get, live);
   }
 
@@ -182,7 +182,7 @@ final class StageRunner {
       }
     }
     if (stage.hasRun()) {
-      crew.observe(Timings.nanosAShard(tasks.done(stage), tasks.of(stage), System.nanoTime()));
+      crew.observe(Timings.nanosAShard(tasks.done(stage), tasks.of(stage), tasks.now()));
     }
     // Also the work for an executor that was silent, and is heard again.
     tasks.steps().stream().filter(step -> step.isComplete(reachable)).forEach(tasks::cancel);

@@ -37,7 +37,7 @@ final class Tasks {
   }
 
   void launch(Step step, List<Courier.Task> orders) {
-    long began = System.nanoTime();
+    long began = now();
     List<Running> tasks =
         orders.stream().map(task -> new Running(step, task.seat(), task.order(), began)).toList();
     running.putAll(step, tasks);
@@ -46,11 +46,14 @@ final class Tasks {
             shuffle,
             step.work(),
             orders,
-            (place, reply) ->
-                replies.add(new Ended(tasks.get(place), reply, System.nanoTime() - began)));
+            (place, reply) -> replies.add(new Ended(tasks.get(place), reply, now() - began)));
     for (int place = 0; place < tasks.size(); place++) {
       tasks.get(place).sent(errands.get(place));
     }
+  }
+
+  long now() {
+    return courier.nanoTime();
   }
 
   List<Running> of(Step step) {

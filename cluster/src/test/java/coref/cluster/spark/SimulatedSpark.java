@@ -101,6 +101,12 @@ final class SimulatedSpark implements Courier, EpochWorkers.Factory {
     return Collections.nCopies(job.size(), new TooLate());
   }
 
+  /** So that no test depends on how long a task really took. */
+  @Override
+  public long nanoTime() {
+    return 0;
+  }
+
   private record TooLate() implements Errand {
     @Override
     public void skip(int shard) {}
