@@ -81,6 +81,7 @@ and some throwaway prototypes from before this repository.
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md)
+- [Queries and epochs on one core](sharing-a-core.md)
 - [Refusing in time](refusing-in-time.md)
 - [Memory for the shards](memory-for-the-shards.md)
 

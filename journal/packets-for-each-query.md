@@ -1,5 +1,7 @@
 # What a query costs on small virtual machines: packets
 
+Beats have since [given way](sharing-a-core.md) to long slices and to gathering reads.
+
 ## The problem
 
 [Earlier work](queries-beside-the-catch-up.md) had taken a query to 0.85 ms of its servers' CPU. But on eight VMs of one core and 4 GiB
