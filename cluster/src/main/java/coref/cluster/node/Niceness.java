@@ -27,6 +27,13 @@ import org.slf4j.LoggerFactory;
  * takes minutes, and without privileges there is no way back.
  */
 public enum Niceness {
+  /**
+   * Three times an ordinary thread's share. Without the privilege to ask for it, nothing changes.
+   */
+  SERVER(-5),
+
+  NONE(0),
+
   /** Every stage waits for it, so it goes before the executor. */
   DISTRIBUTOR(3),
 
@@ -49,6 +56,7 @@ public enum Niceness {
 
   private static final int THIS_THREAD = 0;
   private static final String COMPILER = "C2 Compiler.*";
+  private static final String COLLECTOR = "VM Thread";
 
   /** Where Linux lists them. Only there has each thread a priority of its own. */
   private static final File THREADS = new File("/proc/self/task");
@@ -69,19 +77,28 @@ public enum Niceness {
     if (!ASSUMED.get()) {
       ASSUMED.set(true);
       applyTo(THIS_THREAD, /* computes= */ this != DISTRIBUTOR);
-      applyToThreads(COMPILER + "|VM Thread");
+      applyToThreads(COMPILER + "|" + COLLECTOR, /* computes= */ true);
     }
   }
 
   /** Applies to the JVM's optimizing compiler alone, which nothing waits for. */
   public void applyToCompiler() {
-    applyToThreads(COMPILER);
+    applyToThreads(COMPILER, /* computes= */ true);
   }
 
-  private void applyToThreads(String names) {
+  /** Applies to the threads of the JVM that all others wait for. */
+  public void applyToQuickCompilerAndCollector() {
+    applyToThreads("C1 Compiler.*|" + COLLECTOR, /* computes= */ false);
+  }
+
+  public void applyToThisThread() {
+    applyTo(THIS_THREAD, /* computes= */ false);
+  }
+
+  private void applyToThreads(String names, boolean computes) {
     for (File thread : requireNonNullElse(THREADS.listFiles(), new File[0])) {
       if (nameOf(thread.toPath()).matches(names)) {
-        applyTo(Integer.parseInt(thread.getName()), /* computes= */ true);
+        applyTo(Integer.parseInt(thread.getName()), computes);
       }
     }
   }

@@ -131,6 +131,7 @@ public final class NodeServer implements Deployment {
   }
 
   private void serve() throws IOException {
+    RightOfWay.grant(loop);
     gateway = new Gateway(this, limits(node));
     keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
