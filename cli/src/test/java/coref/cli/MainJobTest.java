@@ -96,7 +96,7 @@ class MainJobTest {
     ingest("day1");
     decided =
         IntStream.range(0, BASE / 100)
-            .mapToObj(i -> corpus.mention(0, 100 * i).mention())
+            .mapToObj(i -> corpus.mention(0, 100L * i).mention())
             .filter(mention -> mention.type() == Mention.Type.PERSON)
             .map(Mention::id)
             .limit(2)

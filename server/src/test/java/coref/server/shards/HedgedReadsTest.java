@@ -133,6 +133,7 @@ class HedgedReadsTest {
   }
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // None of these reads is ever answered.
   void whenEveryReadIsLateOnlySomeAreAskedTwice() throws Exception {
     // Timers fire in order, so this one comes after every read's hedge and before its second.
     Patience patience = new Patience(Duration.ofMillis(200), NEVER);

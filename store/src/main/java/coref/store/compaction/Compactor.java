@@ -218,7 +218,8 @@ public final class Compactor {
   private List<Slice> files(List<Layer> delta, List<Slice> slices) {
     double share = family == Family.RECORD ? 1 : DELTA_FILE_SHARE;
     double most =
-        Math.min(limits.fileBytes, share * Math.max(limits.fileBytes, whole.bytesOf(delta)));
+        Math.min(
+            (double) limits.fileBytes, share * Math.max(limits.fileBytes, whole.bytesOf(delta)));
     List<Slice> files = new ArrayList<>();
     for (Slice slice : slices) {
       int end = files.size() - 1;
