@@ -28,7 +28,7 @@ So Spark still starts and stops the executors' work, carries the messages, and k
 epoch. That is a further departure from the starting design, although [the retries were already ours](one-exchange.md). The pinned scheduler and the
 three slots for each core went. The heartbeats are now the shifts' own, and any reply counts as one.
 
-A fetch took two round trips, since Spark first opens blocks and then asks for them. It now asks for a stream by the block's name (`BlockStreams`). And
+A fetch took two round trips, since Spark first opens blocks and then asks for them. It now asks for a stream by the block's name (`BlockStreams`), and connections are made side by side. And
 partitions of 4 KB or more are compressed while that saves a fifth. A sample of the mail that holds text shrank to under half with zlib; we did not time that change apart.
 
 ## Measured
@@ -40,19 +40,21 @@ partitions of 4 KB or more are compressed while that saves a fifth. A sample of 
 | a job for each stage ([as recorded then](one-exchange.md#measured)) | 24 | 17 |
 | shifts (`c684fd0`) | 5 | 10 |
 
-On the eight VMs, one run for each commit (`da6cf52` as it was before it was rebased on others' work; `6a03374` with huge pages). Seconds in an epoch, as a range over its days. The later commits also have other changes to the
-search and the storage, and the last a larger corpus by then, so compare the first three columns and not the last.
+On the eight VMs, one run for each commit (`da6cf52` and the last as they were before they were rebased on others' work; `6a03374` with huge pages). Seconds in an epoch, as a range over its days. The later commits also have other changes to the
+search and the storage, and some a larger corpus by then, so compare the first three columns and not the last.
 
 | days of 30,000 | latency | exchange | at barriers | the epoch |
 | --- | --- | --- | --- | --- |
 | `fc80200` | 0.70-0.89 | 0.44-0.49 | 34-48% | 5.4-8.7 |
 | shifts, and mail by shard (`da6cf52`) | 0.34-0.48 | 0.71-0.98 | 28-43% | 3.8-4.5 |
 | routes for each stage, one round trip (`6a03374`) | 0.21-0.30 | 0.40-0.47 | 22-32% | 4.3-5.6 |
+| the last run (`971047d`) | 0.37-0.49 | 0.53-0.62 | 29-34% | 4.4-5.2 |
 
 | days of 240,000 | | | | |
 | --- | --- | --- | --- | --- |
 | `fc80200`, three days | 0.75-1.13 | 0.95-1.36 | 24-31% | 15.3-23.9 |
 | `6a03374`, eight days | 0.31-0.55 | 1.17-1.54 | 16-24% | 15.2-19.2 |
+| `971047d`, six days | 0.39-0.58 | 1.30-1.76 | 14-24% | 14.8-22.1 |
 
 The cheapest stage fell from about 100 ms to 25. **The epochs gained less than that suggests.** A third or more of each is its last stage, which writes segments, and in a young
 cluster a task's own thread has less than half of its core. We meant to time old against new on an idle machine, and every run hit a time limit that we had set too short.

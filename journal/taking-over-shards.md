@@ -22,8 +22,8 @@ neighbours' mail as well. With `c96fa3a` the exchange in the epoch of a load ros
 
 ## Measured
 
-On eight real nodes, barriers in a day of 240,000 fell from 24-31% to **16-24%** ([the runs](shifts.md#measured)). A later run (`dfdede9`) had 29% in its first
-day, so we are at the limit of 25% and not safely inside it. The first epoch of a load stays at 35%, of which 15 to 20 points are the fit, on one core.
+On eight real nodes, barriers in a day of 240,000 fell from 24-31% to **14-24%** ([the runs](shifts.md#measured)). A run that we cut short (`dfdede9`) had 29% in its first
+day, and days of 30,000 have 22 to 34%, so we are not safely inside the 25%. None of these runs had queries; beside 2,000 a second, epochs of 10,000 or so had about 50%. The first epoch of a load stays at 35%, of which 15 to 20 points are the fit, on one core.
 
 Larger clusters we only **simulated**: the real distributor, and nodes that let time pass, with speeds that differ by a fifth between nodes and an eighth between tasks and
 between shards. A stage is a second of work, and every other one has mail for one hop. `bench/barriers NODES SHARDS_A_NODE`, at `ba56dbd`, on a busy 32-core Xeon VM, one run each:
