@@ -50,7 +50,7 @@ snapshot with all that the next epoch wrote. The live rows took about 385.
 
 **Most garbage was not old rows.** Slices are merged in turn, and a delta that spans all sixteen stays on disk until the last has had its turn. Hence the smaller files. They cost ledgers, so a delta has about four.
 
-**The record is hardly merged any more.** Text never changes, and its merge came in the last epochs of a load, when the disks are fullest, and doubled the text until it had ended and the retention had passed. Thirty-three layers cost a look-up a few microseconds of filters.
+**The record is hardly merged any more.** Text never changes, and its merge came in the last epochs of a load, when the disks are fullest, and kept the merged text twice until it had ended and the retention had passed. Thirty-three layers cost a look-up a few microseconds of filters.
 
 **Putting merges off does little.** We expected much from not merging while the disks are empty. Over a load that ends on full disks it saved 5%: the debt is paid at the end. It is kept for loads that end sooner.
 Tiers of six made the test of churn find 16 layers, so we have five.
@@ -78,7 +78,7 @@ Four VMs of one core, 4 GiB and 8 GiB of disk (AMD EPYC), 16 shards, no queries,
 | written for each mention in the tenth epoch of the load | 1,700 B | 920 B |
 | that epoch, seconds | 85 | 85 |
 | a day of 3% at 3 million a node | not run | 58 to 60 s, of which 16 in `Index+WriteSegments` |
-| the fullest disk, at about 2.5 million a node | 5,975 MiB | 5,536 MiB |
+| the fullest disk, at about 2.5 million a node | 5,975 MiB, a refit included | 5,536 MiB |
 | by the end of a load of 3 million | | 6,360 MiB |
 
 **The load was no faster.** Half the bytes took the stage from about 28 s to 24, which is far less than 70 ns a byte had promised: making patches takes half of the writer's CPU, the new directory's stage is dearer, and each file has its fixed cost.
