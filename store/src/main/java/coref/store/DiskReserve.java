@@ -1,5 +1,8 @@
 package coref.store;
 
+import java.util.Objects;
+import java.util.Arrays;
+import java.io.File;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,6 +45,24 @@ public final class DiskReserve {
           "No space left for %d MB in %s: %d MB are free, and %d are kept in reserve. Add nodes or disk, or lower the retention."
               .formatted(bytes >> 20, folder, free >> 20, BYTES >> 20));
     }
+  }
+
+  /**
+   * Fails unless a copy of so many bytes may be fetched into the folder. A few files always may.
+   * But the shards of a lost node must leave the room that epochs need, and wait for more.
+   */
+  public static void requireForCopy(Path folder, long bytes) throws IOException {
+    require(folder, bytes);
+    if (room(folder) - bytes < 2 * COMPACTION_BYTES && bytesIn(folder) > COMPACTION_BYTES / 2) {
+      throw new IOException(
+          "No space left for more copies in %s: epochs need the rest. Add nodes or disk."
+              .formatted(folder));
+    }
+  }
+
+  private static long bytesIn(Path folder) {
+    File[] files = Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]);
+    return Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   /** A stream to a file in the folder, which fails once it reaches the reserve. */

@@ -31,6 +31,7 @@ final class BlobBookie extends BookieImpl {
   private static final int SYNCS_AT_ONCE = 4;
 
   private final BlobFiles blobs;
+  private final RebuildRoom rebuildRoom;
   private final Executor syncs = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
 
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
@@ -55,6 +56,7 @@ final class BlobBookie extends BookieImpl {
         allocator,
         BookieServiceInfo.NO_INFO);
     blobs = storage.blobs();
+    rebuildRoom = new RebuildRoom(blobs::room, System::nanoTime);
     storage.registerLedgerDeletionListener(begun::remove);
   }
 
@@ -63,6 +65,20 @@ final class BlobBookie extends BookieImpl {
       ByteBuf entry, boolean deferred, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
     super.addEntry(deferred ? stubOf(entry) : entry, deferred, callback, context, key);
+  }
+
+  /** Rebuilding comes this way. The log is always taken, and so is a blob that has been begun. */
+  @Override
+  public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
+      throws IOException, BookieException, InterruptedException {
+    long ledger = BlobFiles.ledgerOf(entry);
+    if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !rebuildRoom.admitsABlob()) {
+      long number = BlobFiles.numberOf(entry);
+      entry.release();
+      callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
+      return;
+    }
+    super.recoveryAddEntry(entry, callback, context, key);
   }
 
   private ByteBuf stubOf(ByteBuf entry) throws IOException {

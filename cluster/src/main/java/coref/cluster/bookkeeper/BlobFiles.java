@@ -1,5 +1,6 @@
 package coref.cluster.bookkeeper;
 
+import coref.store.DiskReserve;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -138,6 +139,14 @@ public final class BlobFiles {
   void sync(long blob) throws IOException {
     DurableFiles.sync(fileOf(blob));
     DurableFiles.sync(folder);
+  }
+
+  boolean holds(long blob) {
+    return Files.exists(fileOf(blob));
+  }
+
+  long room() {
+    return DiskReserve.room(folder);
   }
 
   List<Long> list() throws IOException {

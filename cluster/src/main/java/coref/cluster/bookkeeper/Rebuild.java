@@ -1,5 +1,8 @@
 package coref.cluster.bookkeeper;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import coref.cluster.node.Absences;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
+
+  /** So many blobs in a row end a step: the others have {@linkplain RebuildRoom no room}, or are down. */
+  private static final int MOST_FAILURES = 8;
 
   private final Ledgers ledgers;
   private final LocalBookie bookie;
@@ -65,18 +71,24 @@ final class Rebuild {
     }
   }
 
-  /** Returns whether none of this bookie's ledgers named a leaving one. */
+  /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */
   private boolean rebuild(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
     boolean clear = true;
     int rebuilt = 0;
-    for (LedgerMetadata ledger : census.describe(bookie.ledgers())) {
+    int failures = 0;
+    List<LedgerMetadata> mine = new ArrayList<>(census.describe(bookie.ledgers()));
+    Collections.shuffle(mine);
+    mine.sort(Comparator.comparing(ledger -> !LedgerIds.isStream(ledger.getLedgerId())));
+    for (LedgerMetadata ledger : mine) {
       Set<BookieId> replaced = LedgerCensus.bookiesOf(ledger);
       known.addAll(replaced);
       if (replaced.contains(bookie.id())) {
         replaced.retainAll(leaving);
         clear &= replaced.isEmpty();
-        if (!replaced.isEmpty() && inChargeOf(ledger, up) && rebuild(ledger, replaced)) {
-          rebuilt++;
+        if (!replaced.isEmpty() && inChargeOf(ledger, up) && failures < MOST_FAILURES) {
+          boolean done = rebuild(ledger, replaced);
+          rebuilt += done ? 1 : 0;
+          failures = done || LedgerIds.isStream(ledger.getLedgerId()) ? 0 : failures + 1;
         }
       }
     }

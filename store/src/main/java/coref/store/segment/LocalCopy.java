@@ -177,7 +177,7 @@ final class LocalCopy implements Bytes {
   private FileBytes fetch() throws IOException {
     Path fetched = SegmentFolder.temporaryBeside(cached);
     try {
-      DiskReserve.require(cached.getParent(), segment.bytes());
+      DiskReserve.requireForCopy(cached.getParent(), segment.bytes());
       blobs.fetch(segment.blob(), fetched);
       FileBytes fresh = openIfIntact(fetched);
       if (fresh == null) {
