@@ -41,3 +41,20 @@ node on, the load merged hardly at all, and the garbage took the room that mergi
 
 The 10 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. An epoch of a load took 7. A cut that needs far more, on a disk that is nearly full, or a foreign
 file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.
+
+## On real nodes
+
+Four VMs of one core and 8 GiB, 16 shards, one run each.
+
+- **A day during a refit** (`55552a0`; 2.4 million mentions, and a ballast file that left each disk 1,150 MiB). The refit took its first slice. 300,000 mentions then went in, in two epochs and 46 s, while it waited. After three
+  minutes without room it was given up, and the snapshot settled. No attempt failed.
+- **Ingest until the disks are full** (`7859e8f` with the rations of `b6fdfb9`). From 3.45 to 3.63 million mentions a node the disks had 430 to 1,000 MiB free. Two days of 3% went in, in 230 and 157 s and ever smaller epochs, and no attempt failed.
+  The empty epoch that followed wrote 120 MB a node and freed only about 20 more than that: digging out is slow, since a file goes only with the last of its slices.
+
+## A node lost on full disks
+
+Another run found a fourth party. With the disks at 6.6 to 7.0 GiB, one node of eight was killed. Rebuilding its copies took every bookie to its threshold, all turned read-only, and no epoch came again, so nothing was compacted.
+
+A bookie now refuses copies of blobs while it has little room (`RebuildRoom`); the log's are always taken, and come first. We put the rule at the receiver, because the sender knows only its own disk. A fixed threshold would not do, since gateways promise a share of
+whatever room there is. So under 3 GiB, rebuilding takes a fifth of the room every three minutes, and never the last 900 MiB of the disk. The copies that a shard's new server fetches stop at 640 MiB. The price: on tight disks blobs stay at two copies for longer, and on full
+ones until nodes are added. `coref status` shows how many.
