@@ -1,12 +1,12 @@
 package coref.store;
 
-import java.util.Objects;
-import java.util.Arrays;
 import java.io.File;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Keeps files that can be made again from taking the last of a disk. An epoch fills every node's at

@@ -1,11 +1,11 @@
 package coref.cluster.bookkeeper;
 
-import coref.store.DiskReserve;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
+import coref.store.DiskReserve;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;

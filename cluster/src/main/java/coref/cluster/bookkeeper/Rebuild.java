@@ -1,13 +1,13 @@
 package coref.cluster.bookkeeper;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import coref.cluster.node.Absences;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +28,14 @@ import org.slf4j.LoggerFactory;
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
 
-  /** So many blobs in a row end a step: the others have {@linkplain RebuildRoom no room}, or are down. */
+  /**
+   * So many blobs in a row end a step: the others have {@linkplain RebuildRoom no room}, or are
+   * down.
+   */
   private static final int MOST_FAILURES = 8;
+
+  /** Each blob that is refused has been sent in full, so the next steps are left out. */
+  private static final int STEPS_OF_REST = 7;
 
   private final Ledgers ledgers;
   private final LocalBookie bookie;
@@ -43,6 +49,8 @@ final class Rebuild {
 
   /** The leaving bookies that none of its ledgers named when last checked; null to check again. */
   private Set<BookieId> clearOf;
+
+  private int resting;
 
   Rebuild(Ledgers ledgers, LocalBookie bookie, Duration lostAfter) {
     this.ledgers = ledgers;
@@ -62,6 +70,10 @@ final class Rebuild {
     known.addAll(up);
     Set<BookieId> leaving = new HashSet<>(draining);
     leaving.addAll(absences.tooLong(known.stream().filter(it -> !up.contains(it)).toList()));
+    if (resting > 0) {
+      resting--;
+      return;
+    }
     long staying = up.stream().filter(it -> !leaving.contains(it)).count();
     if (!leaving.equals(clearOf) && staying >= NodeConfig.COPIES && up.equals(census.bookiesUp())) {
       clearOf = null;
@@ -92,6 +104,7 @@ final class Rebuild {
         }
       }
     }
+    resting = failures == MOST_FAILURES ? STEPS_OF_REST : 0;
     if (rebuilt > 0) {
       LOG.info("Rebuilt the copies of {} ledgers that were on {}", rebuilt, leaving);
     }
