@@ -61,3 +61,11 @@ A visitor may find its host gone, and then tries again in the next round.
 Then the rounds stopped, because two halves of a giant gain no more by merging than two mentions do.
 Now edges of the same whole nats all prefer the lowest id, and rounds go on while a large entity
 waits. The pieces meet in one round.
+
+## Uniform proposals, measured to the end of our patience
+
+    coref ablate DATA/historical_50k/mentions.ndjson DATA/historical_50k/truth.tsv --baselines STANDARD,UNIFORM_PROPOSALS --seconds 900
+
+At `9be47a8`, on the same busy machine ([the rows](../bench/results/baselines/uniform-for-900-seconds.csv)). The standard search
+settles in 5.3 CPU-seconds, with 8 proposals and 0.45 moves a mention, at F1 .975. After 908 s, 171 times as long, uniform proposals
+had 42% of its score and F1 .375. So the factor is over 171 without extrapolating.
