@@ -29,7 +29,7 @@ public final class Gateway implements AutoCloseable {
   private final Epochs epochs;
   private final Ingest ingest;
   private final Queries queries;
-  private final Decisions decisions;
+  private final DecisionEndpoints decisions;
   private final Scorers scorers;
   private final List<Route> routes;
   private final Limits limits;
@@ -43,7 +43,7 @@ public final class Gateway implements AutoCloseable {
     ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new Queries(deployment, epochs, metrics);
-    decisions = new Decisions(deployment, epochs, uploads, ingest, queries);
+    decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries);
     scorers = new Scorers(deployment.storage().blobs(), queries);
     Explanations explanations = new Explanations(epochs, queries, scorers);
     Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
- * Decides which thread does a query's read. Most reads take less time than waking a thread does, so
+ * Decides which thread does another node's read. Most reads take less time than waking a thread does, so
  * one that may stand still with the disk does them itself. Once that takes over a third of its
  * time, the disk is slow or the load is high, and a pool takes the rest.
  */
@@ -51,8 +51,8 @@ final class Readers {
     }
   }
 
-  /** Never blocks. A read that has waited too long for a thread is refused, and not done. */
-  CompletableFuture<byte[]> elsewhere(Callable<byte[]> read) {
+  /** A read that has waited too long for a thread is refused, and not done. */
+  private CompletableFuture<byte[]> elsewhere(Callable<byte[]> read) {
     long asked = clock.getAsLong();
     return pool.call(
         () -> {

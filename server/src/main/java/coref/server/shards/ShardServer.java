@@ -85,7 +85,7 @@ public final class ShardServer implements AutoCloseable {
           }
           return Thread.currentThread() == mayBlock
               ? readers.hereIfQuick(work)
-              : readers.elsewhere(work);
+              : queries.call(work);
         });
   }
 

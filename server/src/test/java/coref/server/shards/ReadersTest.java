@@ -64,10 +64,11 @@ class ReadersTest {
   @Test
   void aReadThatHasWaitedTooLongIsRefusedAndTheNextIsDone() throws Exception {
     CompletableFuture<byte[]> disk = new CompletableFuture<>();
-    var unused = readers.elsewhere(disk::get);
-    var stale = readers.elsewhere(() -> new byte[1]);
+    var unused = pool.call(disk::get);
+    assertThat(isReadHere(60_000)).isTrue();
+    var stale = readers.hereIfQuick(() -> new byte[1]);
     millis.addAndGet(5000);
-    var fresh = readers.elsewhere(() -> new byte[2]);
+    var fresh = readers.hereIfQuick(() -> new byte[2]);
     disk.complete(new byte[0]);
     assertThatThrownBy(() -> stale.get(1, MINUTES)).hasCauseInstanceOf(BusyException.class);
     assertThat(fresh.get(1, MINUTES)).hasSize(2);

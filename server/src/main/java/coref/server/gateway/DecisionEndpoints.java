@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes the analysts' rulings, and lists what has become of them. */
-final class Decisions implements AutoCloseable {
+final class DecisionEndpoints implements AutoCloseable {
   private static final int MOST_BYTES = 64 << 10;
   private static final int AUTHOR_LENGTH = 256;
   private static final int NOTE_LENGTH = 2000;
@@ -40,7 +40,7 @@ final class Decisions implements AutoCloseable {
   /** A ruling that has no ticket yet. */
   private record Draft(Decision decision, boolean revokes, String author, String note) {}
 
-  Decisions(Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest, Queries queries) {
+  DecisionEndpoints(Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest, Queries queries) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
@@ -168,7 +168,7 @@ final class Decisions implements AutoCloseable {
     Status status = status(request.parameter("status"));
     Question<Page<Verdict>> question =
         reader -> reader.decisions().page(mention, status, limit, cursor).thenApply(Optional::of);
-    return queries.answer(request, cursor, limit, question, Decisions::writePage);
+    return queries.answer(request, cursor, limit, question, DecisionEndpoints::writePage);
   }
 
   private static Status status(String label) {
