@@ -54,7 +54,7 @@ of its time (`Readers`). If that one stalls, the others hedge. This and the next
 | that, and a hedge after 20 ms, not 40 | 48-51 | 975-1,005 | 6.5-7.8 / 67-82 |
 | that, and each shard read at its first holder only | 46-49 | 1,128-1,143 | 8.0-9.7 / 89-95 |
 
-A small gain, kept since it is also less code. **One holder for each shard** would halve what a node's page cache has to hold, but costs a fifth more packets. A read that misses the cache takes 0.14 ms here, a
+A small gain, kept since it is also less code. **One holder for each shard** would halve what a node's page cache has to hold, but costs a fifth more packets. A read that misses the cache takes 0.14 ms on such a VM, a
 seventh of a round trip. So we dropped it, without trying it on a base that is larger than memory.
 
 ## Which copy, and when
@@ -75,10 +75,37 @@ of remembered replies from 45% to 20%.
 The first case is every barrier. In the second, choosing by delay chased noise and split reads that could have shared a message, so a node's delay is now weighed against the usual one (`Delays`).
 
 Gathering is what beats were meant for. But it holds only the reads, once for each step, and for no longer than an answer usually takes. On full nodes that costs no p99, and where answers are quick nothing waits.
+We timed fixed pauses; the rule that sets them ran only together with everything else.
+
+## Where that leaves us
+
+On the same VMs, with the directory's [search in one step](search-in-one-step.md) and much other work. One run each:
+`bench/ladder/client $HOSTS --mentions 2000000 --warm-up 60 --no-verify --days N` (40 s of warming in the first).
+
+| | days of 60,000, s | failed queries | p50 / p99, ms |
+| --- | --- | --- | --- |
+| `03660c4`, in a mesh of up to 250 | 21-23 | | 20 / 520 |
+| no beats, long slices, a search of two steps (`c2f54ca`) | 15-16 | 182 of 94,627 | 8.0 / 377 |
+| all of this entry (`87103be`) | 15-17 | 0 of 124,338 | 9.4 / 231 |
+
+**Both aims are missed on these machines.** We wanted a fifth of a query's cost, and in memory have saved little of it: the server still takes 23% of a core during a day, and the
+tunnel and the host 20%. The days did not get shorter from the second row to the third. But the mesh had grown from 33 machines to 42, and at `883a60b`, between them and on the 42, they took 17 to 22 s.
+
+Over loopback the regression is gone. One idle 32-core AMD EPYC VM, three runs each:
+`coref bench --nodes 8 --first-cpu 0 --mentions 300000 --day-mentions 30000 --days 3 --seed 2029 --no-verify`.
+
+| | p50, ms | p99, ms | three days, s |
+| --- | --- | --- | --- |
+| `15813f5`, from `bench/README.md`, on a million | 3.8 | 43 (39-54) | |
+| no beats, long slices (`8cff854`) | 1.9 (1.8-2.0) | 34 (32-40) | 18.0 (16.8-20.7) |
+| `d7ee1be`, before its last rebase | 1.3 (1.3-1.5) | **14** (13.5-16) | 18.7 (18.7-21.2) |
+
+So the p50 came back when the beats went, though the bases differ. The p99 fell only with the later changes, the shorter search among them, and these runs do not tell them apart.
 
 ## Not built
 
 - **An executor that paces itself**, so that the host never stops the VM. Sleeping 2 ms after every 8 took the p99 from 132-156 ms to 89-101, and what was left from 45% to 40%. Sleeping 4 gave 75 ms and 35%.
   It would slow the main job to suit one kind of host, and still miss 50 ms.
 - **Replies kept across epochs.** Only a shard can tell that its rows are unchanged, and asking it is the cost. Asking ahead, in bulk, for the most popular would by our reckoning save three points.
+- **Turning the kernel's read-ahead off.** With the page cache dropped every 4 s, a node read 1,500 to 1,900 times a second, and its server took 26 to 36% of the core. On four nodes without read-ahead the bytes fell from 18 MB a second to 9, and the CPU did not fall.
 - **A third holder** would save about a quarter of the round trips on eight nodes, and nothing on a hundred.

@@ -40,7 +40,8 @@ final class DecisionEndpoints implements AutoCloseable {
   /** A ruling that has no ticket yet. */
   private record Draft(Decision decision, boolean revokes, String author, String note) {}
 
-  DecisionEndpoints(Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest, Queries queries) {
+  DecisionEndpoints(
+      Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest, Queries queries) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
