@@ -238,7 +238,7 @@ class SparkWorkersTest {
         assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkRig.isStopped(victim))))
             .isEqualTo(expected);
       } finally {
-        if (Files.exists(inTask)) {
+        if (paused.get() || Files.exists(inTask)) {
           while (!SparkRig.isStopped(victim)) {
             Thread.sleep(5);
           }

@@ -172,6 +172,7 @@ class ClusterStorageTest extends StorageContract {
   void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
     EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
     Manifest next = after(Rig.retry(publisher::latest));
+    // Longer than the distributor's own, as that of a node with other settings may be.
     Duration term = Leases.termOf(rig.node(0)).plusMillis(500);
     String silent = Leases.newZnode(term);
     ZooKeepers.ensure(curator, silent);

@@ -58,6 +58,7 @@ class StorageFaultsTest {
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
     try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
       rig.up(5);
+      rig.awaitVoters(5); // So that 3 and 4 return with disks that are behind, and not empty.
       ClusterStorage client = rig.storage(0);
       Storage storage = rig.leading(client);
       rig.kill(3, 4);

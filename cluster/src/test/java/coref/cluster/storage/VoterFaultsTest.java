@@ -14,6 +14,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -230,6 +231,7 @@ class VoterFaultsTest {
     for (int id = 1; id <= 3; id++) {
       assertThat(has(voters.session(id), "/kept")).as("voter %d", id).isTrue();
     }
+    assertThat(Arrays.stream(voters.others(wrong))).allMatch(voters::runs);
   }
 
   private static Path folder(Voters voters, int id) {

@@ -9,6 +9,7 @@ import coref.server.BusyException;
 import coref.server.Pool;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,26 @@ class ReadersTest {
               throw new IOException("bad");
             });
     assertThatThrownBy(reply::join).hasRootCauseMessage("bad");
+  }
+
+  @Test
+  void afterASlowReadOneThatWaitsForTheDiskHoldsUpNoOther() throws Exception {
+    CompletableFuture<byte[]> disk = new CompletableFuture<>();
+    try (Pool two = new Pool("two", 2)) {
+      Readers both = new Readers(two, () -> MILLISECONDS.toNanos(millis.get()));
+      both.hereIfQuick(() -> new byte[(int) millis.addAndGet(500)]).join();
+      var stuck = both.hereIfQuick(() -> disk.get(1, MINUTES));
+      assertThat(both.hereIfQuick(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
+      disk.complete(new byte[2]);
+      assertThat(stuck.get(1, MINUTES)).hasSize(2);
+    }
+  }
+
+  @Test
+  void aReadThatThePoolRefusesFails() throws Exception {
+    assertThat(isReadHere(500)).isTrue();
+    pool.close();
+    assertThatThrownBy(() -> isReadHere(1)).hasCauseInstanceOf(RejectedExecutionException.class);
   }
 
   @Test
