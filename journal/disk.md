@@ -1,6 +1,7 @@
 # Where a node's disk goes
 
 This is the first of two entries, and its figures are those of five copies. [Three copies](three-copies.md) later met the target, only just.
+[Patches](patches.md) and [room](room.md) came after both.
 The two programs that it replays with are in `74c4460`.
 
 **The target** is 3 million mentions in 6 GiB, all included: 2,150 bytes a mention, for five copies.

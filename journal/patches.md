@@ -83,3 +83,4 @@ Four VMs of one core, 4 GiB and 8 GiB of disk (AMD EPYC), 16 shards, no queries,
 
 **The load was no faster.** Half the bytes took the stage from about 28 s to 24, which is far less than 70 ns a byte had promised: making patches takes half of the writer's CPU, the new directory's stage is dearer, and each file has its fixed cost.
 The days' 880 to 1,270 bytes a mention flatter us, since merging was starved then, and for the same reason the disk went on to 7,000 MiB in the five days. A fifth day took 86 s.
+**So 6 GiB at the peak is not shown.** Since that run the directory has lost a third of its names' bytes, the record is not merged, and merging is not starved; we did not load 3 million a node again.

@@ -37,11 +37,6 @@ So room for what has been acknowledged must never be given to anything else.
 At first the cut was set aside at the gateways' own rate, and compaction got half of the rest. On four real nodes, gateways then filled the room and left it nothing: from 2.7 million mentions a
 node on, the load merged hardly at all, and the garbage took the room that merging needed. Nothing failed, but a disk reached 6.5 GiB. The cut is now counted at the 7 KiB that we measured, so three tenths are always left.
 
-## Limits
-
-The 10 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. An epoch of a load took 7. A cut that needs far more, on a disk that is nearly full, or a foreign
-file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.
-
 ## On real nodes
 
 Four VMs of one core and 8 GiB, 16 shards, one run each.
@@ -58,3 +53,11 @@ Another run found a fourth party. With the disks at 6.6 to 7.0 GiB, one node of 
 A bookie now refuses copies of blobs while it has little room (`RebuildRoom`); the log's are always taken, and come first. We put the rule at the receiver, because the sender knows only its own disk. A fixed threshold would not do, since gateways promise a share of
 whatever room there is. So under 3 GiB, rebuilding takes a fifth of the room every three minutes, and never the last 900 MiB of the disk. The copies that a shard's new server fetches stop at 640 MiB. The price: on tight disks blobs stay at two copies for longer, and on full
 ones until nodes are added. `coref status` shows how many.
+
+We tried it on the four nodes above, with 1,080 MiB free on each and about 430 to rebuild on each, and killed one. The three others stopped rebuilding at about 800 MiB free and stayed writable, with 437 ledgers short of a copy. Mentions
+were still acknowledged and resolved, and no attempt failed. When the ballast was deleted, every copy was back within 70 s. We did not repeat that run without the rule, and only the rule itself has a test (`RebuildRoomTest`).
+
+## Limits
+
+The 10 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. An epoch of a load took 7. A cut that needs far more, on a disk that is nearly full, or a foreign
+file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.
