@@ -10,11 +10,10 @@ from ..clients import crowd
 from ..lab.cluster import MEMORY_MB
 from ..waiting import spawn
 from .operations import REFIT_IN_STEPS, ask_for_refit, expect_no_refit, grow
+from .storage import cramped
 
 FLOOD_SECONDS = 20
 FLOOD_BATCH = 1000
-RESERVE_MB = 512
-"""With less free, gateways take no mentions."""
 
 
 def overload(scene):
@@ -40,23 +39,19 @@ def overload_on_cramped_disks(scene):
     """A refit and a large day use up the room. With no more of it, what was acknowledged is resolved all the same."""
     cluster = scene.cluster
     grow(scene, REFIT_IN_STEPS)
-    with contextlib.ExitStack() as cramped:
-        for node in cluster.nodes:
-            node.disk.fill_but((RESERVE_MB + scene.rng.randint(15, 60)) << 20)
-            cramped.callback(node.disk.unfill)
-        with scene.fault(cluster.nodes):
-            ask_for_refit(scene)
-            with _flooding(scene) as statuses:
-                time.sleep(FLOOD_SECONDS)
-            scene.say(f"{statuses.count(200) * FLOOD_BATCH} were acknowledged; {statuses.count(429)} refusals")
-            due = scene.expect("the status is answered", cluster.status)["snapshot"]["epoch"] + 2
+    with cramped(scene, cluster.nodes, 15, 60), scene.fault(cluster.nodes):
+        ask_for_refit(scene)
+        with _flooding(scene) as statuses:
+            time.sleep(FLOOD_SECONDS)
+        scene.say(f"{statuses.count(200) * FLOOD_BATCH} were acknowledged; {statuses.count(429)} refusals")
+        due = scene.expect("the status is answered", cluster.status)["snapshot"]["epoch"] + 2
 
-            def resolved(node):
-                status = cluster.status([node])
-                return status and (status["snapshot"]["epoch"] >= due or status["waiting"] == 0)
+        def resolved(node):
+            status = cluster.status([node])
+            return status and (status["snapshot"]["epoch"] >= due or status["waiting"] == 0)
 
-            scene.expect("what was acknowledged is resolved", lambda: all(map(resolved, cluster.nodes)))
-            expect_no_refit(scene)
+        scene.expect("what was acknowledged is resolved", lambda: all(map(resolved, cluster.nodes)))
+        expect_no_refit(scene)
 
 
 @contextlib.contextmanager

@@ -65,6 +65,7 @@ KINDS = {
     "corrupt-voter": Kind(partial(storage.corrupt_files_of, role="voter")),
     "lose-all-segments": Kind(storage.lose_all_segments),
     "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
+    "gone-from-cramped-disks": Kind(storage.gone_from_cramped_disks, "loop devices"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
     "power-loss-while-recovering": Kind(storage.power_loss_while_recovering, "loop devices"),

@@ -8,6 +8,9 @@ import time
 from ..lab.sandbox import sh
 from .moments import MOMENTS, await_moment
 
+RESERVE_MB = 512
+"""With less free, gateways take no mentions."""
+
 
 def empty_disk(scene, count=1):
     """Two at once leave one copy of three, and so show that there were three."""
@@ -129,6 +132,31 @@ def three_gone_for_good(scene):
             scene.expect_copies(cluster.others(*gone))
     for node in gone:
         node.start()
+
+
+def gone_from_cramped_disks(scene):
+    """Its copies may have to wait for room. Ingest and epochs may not, and the copies are made once there is room."""
+    scene.expect_copies()
+    node = scene.any_holder()
+    others = scene.cluster.others(node)
+    node.kill()
+    with scene.fault([node]):
+        node.wipe()
+        with cramped(scene, others, 100, 300):
+            time.sleep(45)
+            scene.outlast(node)
+        scene.expect_copies(others)
+    node.start()
+
+
+@contextlib.contextmanager
+def cramped(scene, nodes, least_mb, most_mb):
+    """Each disk has only so much free beyond the reserve."""
+    with contextlib.ExitStack() as filled:
+        for node in nodes:
+            node.disk.fill_but((RESERVE_MB + scene.rng.randint(least_mb, most_mb)) << 20)
+            filled.callback(node.disk.unfill)
+        yield
 
 
 def power_loss(scene, count=None, moment=None):
