@@ -82,8 +82,8 @@ one process, which would give up running the same code as a cluster.
 
 ## A second pass
 
-The profile of `fc80200` (async-profiler, the ordinary million, `--threads 4`), and the same after this pass.
-The machine was busier the second time, and by then the model [read more](one-fact-in-two-forms.md) of each mention.
+The profile of `fc80200` (async-profiler, the ordinary million), and the same after this pass.
+The load on the machine differed, and by the second time the model [read more](one-fact-in-two-forms.md) of each mention.
 
 | CPU-seconds | before | after | what changed |
 | --- | --- | --- | --- |
@@ -93,10 +93,11 @@ The machine was busier the second time, and by then the model [read more](one-fa
 | Probe, Offer, Place, Own | 13.3 | 9.7 | a key that one new entity alone looks by is passed over |
 | Read, Admit, Survey | 11.3 | 5.2 | attributes go from JSON to rows as bytes; local rows lie in sorted arrays, not hash tables |
 | the fit | 5.5 | 5.4 | |
-| the compilers, the collector, fresh pages, starting and writing | 26.7 | 21.7 | only the command that is asked for is set up |
+| the compilers, the collector, fresh pages, starting and writing | 26.7 | 21.7 | |
 | all | 97 | 74 | |
 
-[The comparison](../docs/comparison.md) has the times on an idle machine. We had set out to halve them, and did not.
+On an idle machine that is 57 CPU-seconds for 67, and 0.38 of Splink's ([the comparison](../docs/comparison.md)). We had set
+out to halve it, and did not. The shares above flatter the gain: the second profile ran two threads and wrote no output.
 
 **What did not pay.**
 
@@ -112,6 +113,6 @@ The machine was busier the second time, and by then the model [read more](one-fa
 **One factor, elsewhere.** `coref serve` had never been given the options for less inlining. Loading 100,000 mentions
 and three days, its optimizing compiler took 86 CPU-seconds of 128; with them, 14 of 56.
 
-**Why not a tenth.** That is 14 s. Compiling, fitting and starting take more than that before the first mention is placed, and no stage
-has more than a sixth of the rest. Only a program that is compiled ahead, with features read straight from bytes and no messages, could get
+**Why not a tenth.** That is 14 s. Compiling, fitting and starting take about that much at any size, and no stage
+has more than a sixth of the whole. Only a program that is compiled ahead, with features read straight from bytes and no messages, could get
 near it, and it would not be the code that the cluster runs.
