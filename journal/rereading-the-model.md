@@ -20,6 +20,7 @@ of one entity; 3 billion mentions score about 6 × 10^13, far inside a long and 
 `StrictMath`'s. `resolve` on 100,000 mentions writes the same model and the same assignment, byte for
 byte, on Java 17 with one thread and three, and on Java 25.
 
-**Left.** Two values with the same 64-bit fingerprint are taken to be equal, and the hash is not
+**Left at first, then mended.** Two values with the same 64-bit fingerprint were taken to be equal, and the hash is not
 cryptographic. Chance will not bring two such values together, but a feeder who has the model could search
-for a pair, and make `verify` disagree with a snapshot's score.
+for a pair, and make `verify` disagree with a snapshot's score. A promise that holds only for honest feeders is none. Equal fingerprints now
+lead to a comparison of the bytes, and `SlotTest` gives forty values the same one.

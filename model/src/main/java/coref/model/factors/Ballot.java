@@ -2,7 +2,7 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -29,8 +29,8 @@ final class Ballot {
   int distinct;
   long bar;
 
-  /** Positions by fingerprint. Null until there are many values and one is looked for. */
-  private Long2IntOpenHashMap index;
+  /** Positions by value. Null until there are many values and one is looked for. */
+  private Object2IntOpenHashMap<Value> index;
 
   Ballot(int capacity) {
     values = new Value[capacity];
@@ -71,17 +71,17 @@ final class Ballot {
   /** The value's position, or -1. */
   int find(Value value) {
     if (index == null && distinct > MOST_UNINDEXED) {
-      index = new Long2IntOpenHashMap(distinct);
+      index = new Object2IntOpenHashMap<>(distinct);
       index.defaultReturnValue(-1);
       for (int i = 0; i < distinct; i++) {
-        index.put(values[i].fingerprint, i);
+        index.put(values[i], i);
       }
     }
     if (index != null) {
-      return index.get(value.fingerprint);
+      return index.getInt(value);
     }
     for (int i = 0; i < distinct; i++) {
-      if (values[i].fingerprint == value.fingerprint) {
+      if (values[i].equals(value)) {
         return i;
       }
     }
@@ -100,7 +100,7 @@ final class Ballot {
   /** Overwrites a position. The caller gives its former value another, or {@link #forget}s it. */
   void set(int position, Value value, long count, int link) {
     if (index != null) {
-      index.put(value.fingerprint, position);
+      index.put(value, position);
     }
     values[position] = value;
     counts[position] = count;
@@ -127,7 +127,7 @@ final class Ballot {
 
   void forget(Value value) {
     if (index != null) {
-      index.remove(value.fingerprint);
+      index.removeInt(value);
     }
   }
 

@@ -20,7 +20,10 @@ final class Memo {
   /** In threes: a value's fingerprint, its leader's, and their link under the kind of value. */
   private final long[] links = new long[3 * LINKS];
 
-  private Memo() {}
+  /** The two values of each link, which their fingerprints only suggest. */
+ private final Value[] linked = new Value[3 * LINKS];
+
+ private Memo() {}
 
   static Memo get() {
     return OF_THREAD.get();
@@ -29,7 +32,7 @@ final class Memo {
   /** An equal value that was seen lately, or else this one. */
   Value intern(Value value) {
     int at = (int) value.fingerprint & (VALUES - 1);
-    if (fingerprints[at] != value.fingerprint || values[at] == null) {
+    if (fingerprints[at] != value.fingerprint || !value.equals(values[at])) {
       fingerprints[at] = value.fingerprint;
       values[at] = value;
     }
@@ -42,10 +45,10 @@ final class Memo {
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));
     if (links[at] != value.fingerprint
         || links[at + 1] != leader.fingerprint
-        || links[at + 2] >>> Link.BITS != kind) {
+        || links[at + 2] >>> Link.BITS != kind || !value.equals(linked[at]) || !leader.equals(linked[at + 1])) {
       links[at + 2] = kind << Link.BITS | noise.trait().compare(value, leader, noise.person());
       links[at] = value.fingerprint;
-      links[at + 1] = leader.fingerprint;
+      links[at + 1] = leader.fingerprint; linked[at] = value; linked[at + 1] = leader;
     }
     return (int) links[at + 2] & Link.NONE;
   }

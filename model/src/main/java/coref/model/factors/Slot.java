@@ -136,7 +136,7 @@ public final class Slot {
   }
 
   private boolean isUnanimousWith(Slot other) {
-    return ballot == null && other.ballot == null && leader.fingerprint == other.leader.fingerprint;
+    return ballot == null && other.ballot == null && leader.equals(other.leader);
   }
 
   private void agree(Value value, long count) {
@@ -186,7 +186,7 @@ public final class Slot {
   }
 
   int find(Value value) {
-    return ballot != null ? ballot.find(value) : leader.fingerprint == value.fingerprint ? 0 : -1;
+    return ballot != null ? ballot.find(value) : leader.equals(value) ? 0 : -1;
   }
 
   Value value(int position) {

@@ -3,6 +3,7 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
+import java.util.Arrays;
 import coref.model.Model;
 
 /**
@@ -16,7 +17,7 @@ public final class Value implements Comparable<Value> {
   /** The score of one stored unit of weight. */
   static final int UNIT = Model.NAT / PER_NAT;
 
-  /** Of the packed bytes, and so long that two values with the same are taken to be equal. */
+  /** Of the packed bytes. A feeder can find two values with the same, so it proves nothing. */
   final long fingerprint;
 
   /** Of the whole, which may be less than its words' sum. */
@@ -27,7 +28,7 @@ public final class Value implements Comparable<Value> {
   private Wording wording;
   private NameKeys keys;
 
-  private Value(byte[] packed, long fingerprint) {
+  Value(byte[] packed, long fingerprint) {
     this.packed = packed;
     this.fingerprint = fingerprint;
     weight = Wording.weight(packed);
@@ -84,14 +85,16 @@ public final class Value implements Comparable<Value> {
   /** The more telling value first. */
   @Override
   public int compareTo(Value other) {
-    return fullness != other.fullness
-        ? other.fullness - fullness
-        : Long.compare(fingerprint, other.fingerprint);
+    if (fullness != other.fullness) {
+      return other.fullness - fullness;
+    }
+    int order = Long.compare(fingerprint, other.fingerprint);
+    return order != 0 ? order : Arrays.compare(packed, other.packed);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Value value && fingerprint == value.fingerprint;
+    return other instanceof Value value && fingerprint == value.fingerprint && Arrays.equals(packed, value.packed);
   }
 
   @Override

@@ -1,0 +1,40 @@
+package coref.model.factors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.Model;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlotTest {
+  private static final long[] COSTS =
+      LongStream.range(0, Relation.ALL.size()).map(relation -> relation * Model.NAT).toArray();
+  private static final Noise NOISE =
+      new Noise(Trait.IDENTIFIER, true, COSTS, COSTS, COSTS, 0, 0, 10L * Model.NAT);
+
+  /** A ballot of many values has an index. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 40})
+  void valuesThatAFeederGaveOneFingerprintScoreAsIfEachHadItsOwn(int distinct) {
+    List<Wording> codes =
+        IntStream.range(0, distinct)
+            .mapToObj(i -> new Wording(i % 2 == 0 ? "4711000" + i : "zq" + 977 * i, 80 + i, 40))
+            .toList();
+    assertThat(score(codes, code -> new Value(code.pack(), 7))).isEqualTo(score(codes, Value::of));
+  }
+
+  /** The first few have counts of their own, so that fingerprints break no tie among leaders. */
+  private static long score(List<Wording> codes, Function<Wording, Value> reader) {
+    Slot slot = new Slot(NOISE);
+    for (int i = 0; i < codes.size(); i++) {
+      for (int mention = 0; mention < Math.max(1, 15 - i); mention++) {
+        slot.add(new Slot(NOISE, reader.apply(codes.get(i))), 1);
+      }
+    }
+    return slot.score();
+  }
+}
