@@ -23,3 +23,12 @@ have to hold all of them in memory at once, and a consumer can apply them in ord
 
 The first layout had all kinds in one list. The pages then wanted merges and splits alone, since
 creations drown them, so each kind has rows of its own and is read without the others.
+
+## An epoch in several passes
+
+A cut that is too large is taken in passes and published once, and each pass wrote its own changes. We knew, and thought it harmless while only floods did
+that. Then every cut of over a full epoch and a quarter came to take two passes, and the independent checker at once saw an entity created and merged that no snapshot
+had shown, and 242 created with too few mentions.
+
+Adding the passes up afterwards cannot be exact: the counts do not say which mentions moved twice. So such an epoch notes, the first time that it touches a mention or an entity, what the last snapshot
+said of it (`Origins`), and the last pass writes the history from those notes. That costs it one more exchange, and an ordinary epoch nothing.

@@ -24,6 +24,7 @@ import coref.store.EpochReport;
 import coref.store.Manifest;
 import coref.store.answers.Directory;
 import coref.store.answers.NameQuery;
+import coref.store.answers.Pass;
 import coref.store.answers.ShardAnswers;
 import coref.store.answers.SnapshotReader;
 import coref.store.compaction.Compactor;
@@ -93,7 +94,7 @@ public final class DirectoryTrial {
       planted.clear();
       long start = cpuNanos();
       Pipeline pipeline = new Pipeline(workers);
-      Directory.update(pipeline, Resolution.EMPTY, 1);
+      Directory.update(pipeline, Resolution.EMPTY, 1, Pass.ONLY);
       pipeline.flush();
       System.out.printf("day %d: %.1f us of CPU a mention;", day, (cpuNanos() - start) / 1e3 / (to - from));
       for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {

@@ -21,9 +21,9 @@ final class Memo {
   private final long[] links = new long[3 * LINKS];
 
   /** The two values of each link, which their fingerprints only suggest. */
- private final Value[] linked = new Value[3 * LINKS];
+  private final Value[] linked = new Value[3 * LINKS];
 
- private Memo() {}
+  private Memo() {}
 
   static Memo get() {
     return OF_THREAD.get();
@@ -45,10 +45,14 @@ final class Memo {
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));
     if (links[at] != value.fingerprint
         || links[at + 1] != leader.fingerprint
-        || links[at + 2] >>> Link.BITS != kind || !value.equals(linked[at]) || !leader.equals(linked[at + 1])) {
+        || links[at + 2] >>> Link.BITS != kind
+        || !value.equals(linked[at])
+        || !leader.equals(linked[at + 1])) {
       links[at + 2] = kind << Link.BITS | noise.trait().compare(value, leader, noise.person());
       links[at] = value.fingerprint;
-      links[at + 1] = leader.fingerprint; linked[at] = value; linked[at + 1] = leader;
+      links[at + 1] = leader.fingerprint;
+      linked[at] = value;
+      linked[at + 1] = leader;
     }
     return (int) links[at + 2] & Link.NONE;
   }

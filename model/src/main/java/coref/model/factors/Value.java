@@ -3,8 +3,8 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import java.util.Arrays;
 import coref.model.Model;
+import java.util.Arrays;
 
 /**
  * A value of a slot, with its weights baked in: the words of a name, or a single code. Most values
@@ -94,7 +94,9 @@ public final class Value implements Comparable<Value> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Value value && fingerprint == value.fingerprint && Arrays.equals(packed, value.packed);
+    return other instanceof Value value
+        && fingerprint == value.fingerprint
+        && Arrays.equals(packed, value.packed);
   }
 
   @Override

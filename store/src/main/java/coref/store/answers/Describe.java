@@ -16,7 +16,7 @@ import java.util.List;
  * new terms. Tiers are geometric, and an entity with many spellings keeps its terms to itself, so
  * that costs a bounded amount for each mention that changed.
  */
-record Describe(long epoch) implements Stage {
+record Describe(long epoch, Pass pass) implements Stage {
   static final int POSTINGS = 33;
   static final int NEW_TERMS = 34;
 
@@ -30,7 +30,7 @@ record Describe(long epoch) implements Stage {
     history.save();
   }
 
-  private static void update(
+  private void update(
       Shard shard, Mail mail, long entity, List<Contribution> messages, History history) {
     EntityProfile profile = new EntityProfile(shard, entity);
     long oldSize = profile.size();
@@ -38,7 +38,11 @@ record Describe(long epoch) implements Stage {
     boolean told = profile.hasFewSpellings();
     messages.forEach(profile::add);
     CardCopies.send(mail, shard.sharding(), entity, profile.oldCard(), profile.save(shard));
-    history.note(entity, oldSize, profile.size());
+    if (pass == Pass.ONLY) {
+      history.note(entity, oldSize, profile.size());
+    } else {
+      Origins.noteSize(shard, entity, oldSize);
+    }
 
     boolean tells = profile.hasFewSpellings();
     byte[] newTerms = tells ? profile.newTerms() : told ? Digest.NONE : null;

@@ -22,10 +22,17 @@ public final class Directory {
    * Takes up the epoch's changes, and adds them to the {@link History}. Call it after the search,
    * with the resolution that it gave. The last stage is left deferred.
    */
-  public static void update(Pipeline workers, Resolution resolution, long epoch) {
+  public static void update(Pipeline workers, Resolution resolution, long epoch, Pass pass) {
+    if (pass != Pass.ONLY) {
+      workers.defer(new Origins.NoteOrigins());
+    }
     if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
-      workers.run(new Describe(epoch));
+      workers.run(new Describe(epoch, pass));
       workers.defer(new Index());
+    }
+    if (pass == Pass.LAST) {
+      workers.run(new Origins.Trace(resolution));
+      workers.defer(new Origins.Chronicle(epoch));
     }
   }
 

@@ -103,9 +103,7 @@ final class History {
 
   private void save(Kind kind, List<EntityChange> all) {
     long key = keyOf(shard.sharding(), shard.index(), epoch, kind, 0);
-    while (shard.get(TABLE, key) != null) {
-      key++; // An earlier pass over the same cut wrote it.
-    }
+
     for (int from = 0; from < all.size(); from += ROW_CHANGES) {
       ByteWriter row = new ByteWriter();
       all.subList(from, Math.min(all.size(), from + ROW_CHANGES)).forEach(one -> one.writeTo(row));

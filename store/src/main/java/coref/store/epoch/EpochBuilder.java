@@ -15,6 +15,7 @@ import coref.store.EpochReport;
 import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.answers.Directory;
+import coref.store.answers.Pass;
 import coref.store.compaction.Compactor;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -36,7 +37,7 @@ final class EpochBuilder {
   /** The stages of an epoch, but for the last. */
   interface Resolver {
     Distributor.Outcome resolve(
-        Pipeline workers, long epoch, Resolution previous, Source source, boolean refit);
+        Pipeline workers, long epoch, Pass pass, Resolution previous, Source source, boolean refit);
   }
 
   private final Site site;
@@ -71,9 +72,9 @@ final class EpochBuilder {
   /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
   static Resolver inference(Models models, Settings search) {
     Distributor distributor = new Distributor(models, search, null);
-    return (workers, epoch, previous, source, refit) -> {
+    return (workers, epoch, pass, previous, source, refit) -> {
       Distributor.Outcome outcome = distributor.advance(workers, previous, source, refit);
-      Directory.update(workers, outcome.resolution(), epoch);
+      Directory.update(workers, outcome.resolution(), epoch, pass);
       return outcome;
     };
   }
@@ -119,10 +120,11 @@ final class EpochBuilder {
     while (!shares.isEmpty()) {
       Share share = shares.pop();
       boolean refit = shares.isEmpty() && refitRequests > base.refitRequests();
-      Source taken =
-          beginsLoad && built.equals(base) ? share.of(source).beginningLoad() : share.of(source);
+      boolean first = built.equals(base);
+      Source taken = beginsLoad && first ? share.of(source).beginningLoad() : share.of(source);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        built = pass(workers, built, taken, mentions, refit, totals);
+        built =
+            pass(workers, Pass.of(first, shares.isEmpty()), built, taken, mentions, refit, totals);
       } catch (OverflowException e) {
         LOG.warn("epoch {} is taken in more passes: {}", base.epoch() + 1, e.getMessage());
         share.halves().forEach(shares::push);
@@ -148,6 +150,7 @@ final class EpochBuilder {
   /** The same epoch and cut as the base, with the source's mentions resolved and written. */
   private Manifest pass(
       EpochWorkers workers,
+      Pass pass,
       Manifest base,
       Source source,
       long mentions,
@@ -158,7 +161,9 @@ final class EpochBuilder {
     models.follow(base, ration.refit());
     Distributor.Outcome outcome =
         site.host(
-            () -> resolver.resolve(pipeline, base.epoch() + 1, base.resolution(), source, refit));
+            () ->
+                resolver.resolve(
+                    pipeline, base.epoch() + 1, pass, base.resolution(), source, refit));
     Compactor.Limits limits =
         Compactor.Limits.DEFAULT.within(ration.mergedBytes() / FAMILIES_AT_ONCE, ration.slack());
     Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, limits));

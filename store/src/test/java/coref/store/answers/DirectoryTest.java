@@ -50,7 +50,7 @@ class DirectoryTest {
         Source source = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
         Pipeline pipeline = new Pipeline(workers);
         resolution = distributor.advance(pipeline, resolution, source, epoch == 5).resolution();
-        Directory.update(pipeline, resolution, epoch);
+        Directory.update(pipeline, resolution, epoch, Pass.ONLY);
         pipeline.flush();
         workers.endEpoch();
         check(reader(workers, resolution));

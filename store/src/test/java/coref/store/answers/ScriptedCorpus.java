@@ -91,6 +91,11 @@ final class ScriptedCorpus implements AutoCloseable {
 
   /** Ends the epoch, and returns a reader of its snapshot. */
   SnapshotReader publish() {
+    return end(Pass.ONLY);
+  }
+
+  /** Ends a pass. Only the reader of an epoch's last is of use. */
+  SnapshotReader end(Pass pass) {
     Map<Long, List<Mention>> entities = entities();
     entities.forEach(this::writeMembers);
     changes.forEach(
@@ -111,12 +116,17 @@ final class ScriptedCorpus implements AutoCloseable {
         new Resolution(
             1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0);
     Pipeline pipeline = new Pipeline(workers);
-    Directory.update(pipeline, resolution, manifest.epoch() + 1);
+    Directory.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.flush();
     workers.endEpoch();
     manifest =
         new Manifest(
-            manifest.epoch() + 1, 0, Cut.EMPTY, resolution, manifest.segments(), EpochReport.NONE);
+            manifest.epoch() + (pass == Pass.EARLIER ? 0 : 1),
+            0,
+            Cut.EMPTY,
+            resolution,
+            manifest.segments(),
+            EpochReport.NONE);
     return new SnapshotReader(
         manifest,
         (epoch, shard, request) -> {

@@ -9,6 +9,8 @@ import coref.inference.rows.Ids;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import coref.model.MentionJson;
+import coref.store.answers.EntityChange.Kind;
+import coref.store.answers.EntityChange.Share;
 import coref.store.answers.SnapshotReader.Chunk;
 import coref.store.answers.SnapshotReader.Conflict;
 import coref.store.answers.SnapshotReader.Hit;
@@ -210,6 +212,39 @@ class SnapshotReaderTest {
     SnapshotReader reader = corpus.publish();
     assertThat(reader.entity(Ids.format(entity(1)), 10, null).join().orElseThrow().entity().id())
         .isEqualTo(Ids.format(entity(3)));
+  }
+
+  @Test
+  void theChangesOfAnEpochInSeveralPassesAreThoseBetweenItsSnapshots() {
+    move(entity(1), "a", "b");
+    move(entity(2), "c", "d");
+    corpus.publish();
+
+    move(entity(3), "b");
+    move(entity(4), "c", "d", "e");
+    move(entity(5), "f");
+    corpus.end(Pass.EARLIER);
+    move(entity(1), "b");
+    move(entity(5), "g");
+    corpus.end(Pass.EARLIER);
+    move(entity(5), "c", "d", "e");
+    assertThat(changes(2, corpus.end(Pass.LAST)))
+        .containsExactly(
+            new EntityChange(2, Kind.CREATED, entity(5), 5, List.of()),
+            new EntityChange(2, Kind.MERGED, entity(2), 2, List.of(new Share(entity(5), 2))));
+
+    move(entity(6), "h");
+    corpus.end(Pass.EARLIER);
+    assertThat(changes(3, corpus.end(Pass.LAST)))
+        .containsExactly(new EntityChange(3, Kind.CREATED, entity(6), 1, List.of()));
+  }
+
+  private void move(long entity, String... mentions) {
+    List.of(mentions).forEach(id -> corpus.put(person(id, "Maria Okafor"), entity));
+  }
+
+  private static List<EntityChange> changes(long epoch, SnapshotReader reader) {
+    return reader.changes(ChangeFeed.of(epoch - 1, epoch, EntityChange.KINDS), 100).join().items();
   }
 
   @Test

@@ -12,12 +12,18 @@ import coref.model.factors.Ties;
 import coref.store.Batch;
 import coref.store.Manifest;
 import coref.store.Segment;
+import coref.store.answers.ChangeFeed;
+import coref.store.answers.EntityChange;
+import coref.store.answers.ShardAnswers;
+import coref.store.answers.Shards;
+import coref.store.answers.SnapshotReader;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -68,10 +74,12 @@ final class EpochBuilderTest {
 
   @Test
   void aCutOfTwoFullEpochsIsTakenInTwoPasses() throws IOException {
-    build(1600, i -> mention("m" + i, "Maria " + i, null, 0));
+    build(1600, i -> mention("m" + i, "Maria " + i / 4, null, 0));
     assertThat(passes).isEqualTo(2);
     assertThat(snapshot.epoch()).isOne();
     assertThat(resolved()).hasSize(1600);
+    assertThat(created().stream().mapToLong(EntityChange::mentions).sum()).isEqualTo(1600);
+    assertThat(created()).hasSize((int) snapshot.resolution().entities());
   }
 
   @Test
@@ -109,6 +117,24 @@ final class EpochBuilderTest {
     }
     passes = 0;
     snapshot = builder.build(snapshot, local.storage.log().cut(snapshot.cut()), 0);
+  }
+
+  private List<EntityChange> created() {
+    Shards shards =
+        (epoch, shard, request) -> {
+          try (ShardView view = local.site.segments().open(snapshot.segments().get(shard))) {
+            int generation = snapshot.resolution().generation();
+            return CompletableFuture.completedFuture(
+                ShardAnswers.answer(view, generation, request));
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        };
+    ChangeFeed feed = ChangeFeed.of(0, 1, List.of(EntityChange.Kind.CREATED));
+    return new SnapshotReader(snapshot, shards)
+        .changes(feed, SnapshotReader.MAX_LIMIT)
+        .join()
+        .items();
   }
 
   private List<Mention> resolved() throws IOException {

@@ -21,6 +21,7 @@ import coref.store.IngestLog;
 import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.Storage;
+import coref.store.answers.Pass;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -86,7 +87,7 @@ final class EpochLoopTest {
   }
 
   private Distributor.Outcome storeIds(
-      Workers workers, long epoch, Resolution previous, Source source, boolean refit) {
+      Workers workers, long epoch, Pass pass, Resolution previous, Source source, boolean refit) {
     refits.add(refit);
     workers.run(
         (shard, mail, tally) ->

@@ -1,0 +1,12 @@
+package coref.store.answers;
+
+/** Which of an epoch's passes over its cut this is. Nearly all epochs have only one. */
+public enum Pass {
+  ONLY,
+  EARLIER,
+  LAST;
+
+  public static Pass of(boolean first, boolean last) {
+    return last ? first ? ONLY : LAST : EARLIER;
+  }
+}
