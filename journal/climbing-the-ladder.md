@@ -1,5 +1,7 @@
 # Climbing the ladder
 
+Most of this is the first climb. [The second](#the-second-climb) has overtaken its figures, and its bugs are mended.
+
 **The question.** Does the design that works on eight nodes work on hundreds, at 3 million mentions each? We ran 8, 32 and 128 nodes in one
 afternoon, with [the ladder's scripts](../bench/ladder/README.md). [The figures](../bench/README.md#on-real-nodes) and
 [every run](../bench/results/scale.csv) are kept with the benchmarks; this is what we learned. We did not run 300.
@@ -67,3 +69,16 @@ the lexicon, one for each range and layer, which no filter can spare. A filter o
 
 We timed the rungs by the first epochs of a load, and forgot the refit. The two large ones had no time for their three days, and no node was
 killed in them; that was tried on 128 nodes only at a sixth of the size. We then checked the 384 million beside their refit, and that made its first epoch take three times as long as a later one.
+
+## The second climb
+
+At `6cdf22f`, with 68 machines in the mesh, 32 nodes loaded 96 million in 23 minutes [without a refit](loading-a-base.md), caught up four days, lost a node in the last, and were verified.
+An early epoch of the load took 74 to 79 s there, and 63 to 76 s on eight nodes. [The figures](../bench/README.md#on-real-nodes) are with the benchmarks.
+
+- **A rehearsal on eight nodes stopped the epochs.** With disks at 7 GB we killed a node, and rebuilding its copies filled the other seven. Every bookie went read-only, so no epoch could be
+  written, and only epochs compact. [Rebuilding now leaves room](room.md). A loss adds 14% to each disk of eight nodes, and 3% on 32.
+- **Queries decide the day.** The same day takes 38 s alone and 104 s or more under 2,000 queries a second. On 32 nodes each is asked a quarter as much, yet a day took 100 s: a tenth of that was one
+  client sending it, and barriers took 39% of the four days' stages, those with faults included. We did not run a day without queries there, so we cannot say how the rest divides.
+- **A paced feed does not keep up on 20 million** under those queries. Epochs of 20,000 to 60,000 mentions took 31 to 53 s, with the executors at a tenth of a core. In one, with no fault, a shard's stages were run again.
+- **The first cut still came early on 32 nodes,** at 4 million of the 6.4 that fill an epoch. So the second epoch fitted the load's model and rescored the first, at little cost.
+- **Precision held without the refit:** .973 at 108 million, with a recall of .905.

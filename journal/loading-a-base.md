@@ -43,6 +43,8 @@ What we built:
   a *trial*: the sample's clans are resolved under both, and the new model scores both outcomes. The difference, in nats a mention, is the *regret*.
 - Otherwise the refit runs as before. That is the case for a load of under four epochs, and for one whose later sources are unlike its first.
 
+At `6cdf22f`, eight real nodes loaded and settled 20 million in 1,003 s, against 1,747, and 32 loaded 96 million in 1,398. That includes the gains of other work: a late epoch went from about 90 s to about 75.
+
 **Three wrong turns.**
 
 1. We first fitted ahead whenever the first epoch was full (`71be834`). The overall F1 said that this was harmless. Then `coref bench --quality` on a base of 380,000 that
