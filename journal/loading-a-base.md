@@ -43,7 +43,7 @@ What we built:
   a *trial*: the sample's clans are resolved under both, and the new model scores both outcomes. The difference, in nats a mention, is the *regret*.
 - Otherwise the refit runs as before. That is the case for a load of under four epochs, and for one whose later sources are unlike its first.
 
-At `6cdf22f`, eight real nodes loaded and settled 20 million in 1,003 s, against 1,747, and 32 loaded 96 million in 1,398. That includes the gains of other work: a late epoch went from about 90 s to about 75.
+At `6cdf22f`, eight real nodes loaded and settled 20 million in 1,003 s, against 1,747, and 32 loaded 96 million in 1,398. That includes the gains of other work: the third to sixth epochs went from 78 to 96 s, with their wait for ingest, to 63 to 76.
 
 **Three wrong turns.**
 
