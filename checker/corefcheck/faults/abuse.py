@@ -14,6 +14,8 @@ from .storage import cramped
 
 FLOOD_SECONDS = 20
 FLOOD_BATCH = 1000
+FLOODERS = 8
+"""For each node. Making a batch takes far longer than being refused, so a few would mostly be making them."""
 
 
 def overload(scene):
@@ -67,7 +69,7 @@ def _flooding(scene):
                 if statuses[-1] == 200:
                     break
 
-    urls = [node.url for node in scene.cluster.nodes * 2]
+    urls = [node.url for node in scene.cluster.nodes * FLOODERS]
     threads = [spawn(scene.record, flood, url, random.Random(scene.rng.random())) for url in urls]
     try:
         yield statuses
