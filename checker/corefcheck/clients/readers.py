@@ -58,6 +58,12 @@ class Readers:
         span = {"from": epoch - 1, "to": epoch}
         self._pages(rng, rng.choice(self._urls), "changes", "/v1/changes", rng.choice([50, 1000]), 200, span)
 
+    def changes_with_both_sides(self, rng, epoch):
+        """All that is needed to judge one epoch's feed."""
+        self.stream(rng, "assignments", epoch - 1)
+        self.stream(rng, "assignments", epoch)
+        self.changes(rng, epoch)
+
     def follow_merges(self, rng):
         """Reads which ids were retired since the last call. Whether it has come to the newest epoch."""
         span = {"from": self.merges_read_to, "to": self.newest, "kind": "merged"}

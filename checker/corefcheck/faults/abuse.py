@@ -31,6 +31,8 @@ def overload(scene):
             peak = max(peak, *(node.memory_mb() for node in cluster.nodes))
             time.sleep(0.5)
     times = len(statuses) * FLOOD_BATCH / max(1, resolved() - before)
+    readers = scene.workload.readers
+    readers.changes_with_both_sides(scene.rng, readers.newest)  # Chance seldom picks so large an epoch.
     scene.say(f"offered {times:.0f} times what was resolved; {statuses.count(429)} refusals; at most {peak} MB a node")
     record.probe("checker", times >= 10, f"the overload is tenfold ({times:.0f})")
     record.probe("overload", 429 in statuses, "an overload gets 429s")
