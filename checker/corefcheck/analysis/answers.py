@@ -93,8 +93,9 @@ def searches_are_ordered_and_filtered(history):
 
 
 def searches_find_the_very_name(history):
-    """Judged for mentions that were only ever sent with one body, since a search does not say which it saw."""
-    bodies = collections.Counter(version.id for version in {v for write in history.writes for v in write["versions"]})
+    """Judged for mentions that only ever had one body: the name may be that of any, even of one that was never sent."""
+    made = {Version(*version) for batch in history.of("batch") for version in batch["versions"]}
+    bodies = collections.Counter(version.id for version in made)
     searches = collections.defaultdict(list)
     for exchange in history.answers("search"):
         searches[exchange["epoch"]].append(exchange)
