@@ -91,3 +91,31 @@ A fault takes about 25 s, most of it the wait for new epochs, and a cluster of f
 busy with JVMs that start and compile. So the campaign ran on two or three clusters at once, over many commits, and
 mostly with the optimising compiler off. Judging a run of eight minutes takes 21 s (39 s with Python's cycle collector
 on). All on a 32-core Xeon VM at 2.3 GHz that other work kept at a load of 40 to 100.
+
+## A third reader, after a day of changes
+
+Stages, rows, the search index, the gateways and the joining of voters were all rebuilt in one day. A third person, who has not read
+the source either, listed the promises again and ran the checker on the newest commit as the changes landed.
+
+- **The voters' trees** are compared every 2 s, by the digests in the status. Two bugs had shown only once they stopped the epochs.
+- **Remembered answers.** Random questions seldom repeat, so a cache that outlived its epoch would hardly have been hit. A fifth of the
+  questions are now recent ones, at any node, and one question must have one answer in an epoch.
+- **Successors.** A look-up of a retired id answers from the newest epoch, by when its successor may be retired too. The checker reads all merges from the
+  feed and follows the chain; where shares are equal, either will do.
+- **Young clusters.** Every run had waited for three epochs before its first fault. Now a run may open by losing a founder, or by growing from three.
+- **Room and floods**: a refit and a flood on disks with 15 to 60 MB to spare, a node lost beside cramped disks, and 2,000 clients at one core.
+
+None of the new checks found a bug. An old one did, by luck: the feed of an epoch that is taken in several passes was wrong (bug 23). The feed is compared
+for few epochs, and only an overload makes such epochs. `overload` now compares one of its own.
+
+Where it was wrong this time:
+
+- **A faster system outran the flood.** Two clients a node offered only seven times what was resolved, and the checker's own probe failed in seeds 801 and 804. They
+  spent their time making batches. There are now eight, under the same limits; a second reader accepted the change. Even so, one flood of four then reached only nine.
+- **It searched for a name that it had never sent.** A flood can end between the making of a batch and its sending. A revision of one of those mentions was sent later, under
+  another name, and a search for the first name "missed" it (seeds 801 and 904). The check already passed over mentions with two bodies, but had counted only the bodies that were sent.
+- **We read a log wrongly.** Spark's executor says "self-exiting" when its driver dies, and we reported that every worker restarts cold. The processes stay.
+- **One fault was blamed for the one before.** At peak load with a fault every 90 s, most failed queries were at the node that had just come *back*, with cold JVMs, for 60 to 80 s.
+  That led to a fix in the gateway. Faults are now 130 s apart, and the return is reported by itself.
+- **The corpus is too small for some bugs.** Bug 21 needs a lost node's copies to fill the other disks: gigabytes. `gone-from-cramped-disks` passed on a
+  commit that had the bug. It shows only that the fix does not stop the rebuilding for good.
