@@ -114,6 +114,7 @@ Where it was wrong this time:
   spent their time making batches. There are now eight, under the same limits; a second reader accepted the change. Even so, one flood of four then reached only nine.
 - **It searched for a name that it had never sent.** A flood can end between the making of a batch and its sending. A revision of one of those mentions was sent later, under
   another name, and a search for the first name "missed" it (seeds 801 and 904). The check already passed over mentions with two bodies, but had counted only the bodies that were sent.
+  Our first mend passed over every mention with an unsent body, and a second reader found eight sound searches in 2,053 that it no longer judged. Now a search records whose name it took, and only those of an unsent body are passed over.
 - **We read a log wrongly.** Spark's executor says "self-exiting" when its driver dies, and we reported that every worker restarts cold. The processes stay.
 - **One fault was blamed for the one before.** At peak load with a fault every 90 s, most failed queries were at the node that had just come *back*, with cold JVMs, for 60 to 80 s.
   That led to a fix in the gateway. Faults are now 130 s apart, and the return is reported by itself.

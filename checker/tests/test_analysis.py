@@ -240,10 +240,13 @@ class Answers(AnalysisTest):
         self.noticed_by(answers.searches_find_the_very_name)
 
     def test_a_search_for_the_name_of_a_body_that_was_never_sent(self):
-        self.record["search"]["id"] = "c"
-        self.record.write("unsent", {**C, "name": "Ana"})
+        unsent = {**C, "name": "Ana"}
+        self.record.write("unsent", unsent)
         del self.record.events["unsent"]
+        self.record["search"].update(id="c", named=Version.of(unsent))
         self.is_allowed()
+        self.record["search"]["named"] = Version.of(C)
+        self.noticed_by(answers.searches_find_the_very_name)
 
     def test_an_entity_that_changes_its_id_for_nothing(self):
         self.record.stream("assignments 2", "assignments", 2, "a\te1\nb\te1\nc\te7\n")

@@ -93,9 +93,9 @@ def searches_are_ordered_and_filtered(history):
 
 
 def searches_find_the_very_name(history):
-    """Judged for mentions that only ever had one body: the name may be that of any, even of one that was never sent."""
-    made = {Version(*version) for batch in history.of("batch") for version in batch["versions"]}
-    bodies = collections.Counter(version.id for version in made)
+    """Judged for mentions that were only ever sent with one body, unless the name was taken from another, unsent one."""
+    sent = {version for write in history.writes for version in write["versions"]}
+    bodies = collections.Counter(version.id for version in sent)
     searches = collections.defaultdict(list)
     for exchange in history.answers("search"):
         searches[exchange["epoch"]].append(exchange)
@@ -105,7 +105,8 @@ def searches_find_the_very_name(history):
         entities = {sighting.id: sighting.entity for sighting in sightings if sighting.entity}
         for search in searches[epoch]:
             wanted = search["id"]
-            if wanted not in held or bodies[wanted] > 1:
+            unsent = "named" in search and Version(*search["named"]) not in sent
+            if wanted not in held or bodies[wanted] > 1 or unsent:
                 continue
             found = [entity["id"] for entity in search["body"]["entities"] if entity["score"] == 100]
             if not found or (len(found) < SEARCH_PAGE and entities.get(wanted, found[0]) not in found):

@@ -6,6 +6,8 @@ from functools import partial
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
+from ..record import Version
+
 
 class Found(NamedTuple):
     id: str
@@ -140,7 +142,8 @@ class Readers:
             **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
         }
         path = "/v1/search?" + urlencode(query)
-        self._ask(url, partial(self._api.call, op="search", path=path, query=query, id=mention["id"]))
+        notes = {"query": query, "id": mention["id"], "named": Version.of(mention)}
+        self._ask(url, partial(self._api.call, op="search", path=path, **notes))
 
     def _pages(self, rng, url, op, path, limit, most, parameters=(), **notes):
         """Follows a cursor, each page at another node. The pages, or None if the listing did not reach its end."""
