@@ -26,6 +26,7 @@ one round later, and its host was unpacked and indexed for a sampler that then m
 - **Parts change sides only with some hope.** Trying that cost two thirds of all scoring. Of 146,000 tries
   where one key was shared, 421 succeeded; of 19,000 with five or more, 955.
 - Messages are sorted as bytes and decoded in their turn, and an id takes five bytes in them.
+  A sort of our own (`KeyedPlaces`, `1d3ec89`) has since replaced the library's, which with the grouping was about 4% of a day's profile. The two were never timed against each other.
 
 | for each mention of a day, on 2 million | before (`c975613`) | after (`da4168f`) |
 | --- | --- | --- |
