@@ -1,23 +1,19 @@
-#!/usr/bin/env python3
 """Derives harder and odder labelled sets from public ones, to catch a model that fits only those.
 
-    bench/variants.py DATA OUT
-
-DATA holds historical_50k, febrl3, patstat_companies and aminer_authors, each a folder with
-mentions.ndjson and truth.tsv. OUT gets one such folder for each of them and for each variant.
+bench/accuracy resolves them, and with --keep leaves them in a folder.
 """
 import collections
 import json
-import pathlib
 import random
-import sys
+
+SOURCES = ("historical_50k", "febrl3", "patstat_companies", "aminer_authors")
 
 
 def load(folder):
     """A list of (entity, mention)."""
     truth = dict(line.split("\t") for line in (folder / "truth.tsv").read_text().splitlines())
     with open(folder / "mentions.ndjson") as lines:
-        return [(folder.name + truth[m["id"]], m) for m in map(json.loads, lines)]
+        return [(f"{folder.name}:{truth[m['id']]}", m) for m in map(json.loads, lines)]
 
 
 def save(folder, rows):
@@ -96,12 +92,10 @@ def commonest_names(rows, count):
     return [row for row in rows if row[1]["name"] in names]
 
 
-def variants(data):
-    sets = {folder.name: load(folder) for folder in sorted(data.iterdir())}
-    history, febrl = sets["historical_50k"], sets["febrl3"]
-    patents, authors = sets["patstat_companies"], sets["aminer_authors"]
+def variants(folders):
+    history, febrl, patents, authors = (load(folders[name]) for name in SOURCES)
     everything = 10**9
-    return sets | {
+    return {
         "historical_300": thin(history, 60, [5]),
         "historical_pairs": thin(history, everything, [1, 2]),
         "historical_singles": thin(history, everything, [1] * 9 + [2]),
@@ -122,10 +116,3 @@ def variants(data):
         "two_aminer_keys": two_sources(authors, unknown_keys),
         "mixture": authors + patents + febrl,
     }
-
-
-if __name__ == "__main__":
-    if len(sys.argv) != 3:
-        sys.exit(__doc__)
-    for name, rows in variants(pathlib.Path(sys.argv[1])).items():
-        save(pathlib.Path(sys.argv[2]) / name, rows)
