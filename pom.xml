@@ -20,6 +20,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>corpus</module>
+    <module>batch</module>
     <module>cli</module>
   </modules>
 

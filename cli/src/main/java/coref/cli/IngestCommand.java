@@ -1,5 +1,8 @@
 package coref.cli;
 
+import coref.batch.InputOptions;
+import coref.batch.Progress;
+import coref.batch.tables.TableMentions;
 import coref.model.BadInputException;
 import coref.server.client.Feed;
 import java.io.IOException;
@@ -8,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -65,7 +69,7 @@ final class IngestCommand implements Callable<Integer> {
 
   private void check() throws IOException, InterruptedException {
     try {
-      Feed.check(files, input.asLines(note -> {}));
+      Feed.check(files, asLines(note -> {}));
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
@@ -73,10 +77,25 @@ final class IngestCommand implements Callable<Integer> {
 
   private void send(Feed feed) throws IOException, InterruptedException {
     try {
-      feed.send(files, input.asLines(spec.commandLine().getErr()::println));
+      feed.send(files, asLines(spec.commandLine().getErr()::println));
     } catch (BadInputException e) {
       throw new BadInputException(
           e.getMessage() + ". Other lines may be stored; sending them again does no harm.");
     }
+  }
+
+  /** The files as they are sent. The notes tell the user how tables were read. */
+  private Feed.Format asLines(Consumer<String> notes) {
+    return (file, lines) -> {
+      if (input.formatOf(file).isEmpty()) {
+        Feed.Format.NDJSON.read(file, lines);
+        return;
+      }
+      try (TableMentions table = input.open(file, notes)) {
+        while (table.next()) {
+          lines.accept(table.line(), table.number());
+        }
+      }
+    };
   }
 }

@@ -1,5 +1,6 @@
 package coref.cli;
 
+import coref.batch.ResolveCommand;
 import coref.model.BadInputException;
 import java.util.List;
 import picocli.CommandLine;

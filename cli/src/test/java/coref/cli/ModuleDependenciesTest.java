@@ -27,7 +27,8 @@ final class ModuleDependenciesTest {
     "cluster,   model inference store cluster spark bookkeeper zookeeper curator",
     "server,    model inference store cluster server curator",
     "corpus,    model corpus",
-    "cli,       model inference store cluster server corpus cli curator",
+    "batch,     model inference batch",
+    "cli,       model inference store cluster server corpus batch cli curator",
   })
   void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {
     List<String> used = new ArrayList<>();

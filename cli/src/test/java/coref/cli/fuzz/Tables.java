@@ -3,9 +3,9 @@ package coref.cli.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cli.tables.Mapping;
-import coref.cli.tables.TableFormat;
-import coref.cli.tables.TableMentions;
+import coref.batch.tables.Mapping;
+import coref.batch.tables.TableFormat;
+import coref.batch.tables.TableMentions;
 import coref.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import java.nio.file.Path;
 import java.util.Locale;

@@ -1,4 +1,4 @@
-package coref.cli;
+package coref.batch;
 
 import java.io.PrintWriter;
 import java.util.Timer;
@@ -7,13 +7,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Says every few seconds what long work is doing. Short work stays silent. */
-final class Progress implements AutoCloseable {
+public final class Progress implements AutoCloseable {
   private static final long EVERY_MILLIS = 3000;
 
   private final Timer timer = new Timer("progress", true);
   private volatile Supplier<String> activity = () -> "starting";
 
-  Progress(PrintWriter err) {
+  public Progress(PrintWriter err) {
     long start = System.nanoTime();
     TimerTask say =
         new TimerTask() {
@@ -28,11 +28,11 @@ final class Progress implements AutoCloseable {
     timer.schedule(say, EVERY_MILLIS, EVERY_MILLIS);
   }
 
-  void doing(String activity) {
+  public void doing(String activity) {
     doing(() -> activity);
   }
 
-  void doing(Supplier<String> activity) {
+  public void doing(Supplier<String> activity) {
     this.activity = activity;
   }
 

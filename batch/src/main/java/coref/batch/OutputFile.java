@@ -1,4 +1,4 @@
-package coref.cli;
+package coref.batch;
 
 import coref.model.BadInputException;
 import java.io.BufferedOutputStream;
@@ -11,15 +11,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** A file that appears whole or not at all. */
-final class OutputFile {
-  interface Content {
+public final class OutputFile {
+  public interface Content {
     void writeTo(OutputStream out) throws IOException;
   }
 
   private OutputFile() {}
 
   /** Finds out before the work, not after it, that the file cannot be written. Null is fine. */
-  static void check(Path file, List<Path> inputs) {
+  public static void check(Path file, List<Path> inputs) {
     if (file == null) {
       return;
     }
@@ -33,7 +33,7 @@ final class OutputFile {
     }
   }
 
-  static void write(Path file, Content content) throws IOException {
+  public static void write(Path file, Content content) throws IOException {
     // A device, a pipe or a link, such as /dev/stdout, must not be replaced.
     boolean inPlace = Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS);
     String partial = "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".partial";

@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import coref.model.BadInputException;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,10 +1,10 @@
-package coref.cli;
+package coref.batch;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import coref.cli.tables.ParquetOutput;
+import coref.batch.tables.ParquetOutput;
 import coref.inference.batch.Resolver;
 import coref.inference.batch.Suspect;
 import coref.inference.rounds.Counts;
@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "resolve", description = "Resolves files in one process, with no services.")
-final class ResolveCommand implements Callable<Integer> {
+public final class ResolveCommand implements Callable<Integer> {
   private static final int SUSPECTS = 20;
 
   @Spec CommandSpec spec;

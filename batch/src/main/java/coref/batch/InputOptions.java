@@ -1,13 +1,12 @@
-package coref.cli;
+package coref.batch;
 
-import coref.cli.tables.Mapping;
-import coref.cli.tables.TableFormat;
-import coref.cli.tables.TableMentions;
+import coref.batch.tables.Mapping;
+import coref.batch.tables.TableFormat;
+import coref.batch.tables.TableMentions;
 import coref.inference.batch.FileSource;
 import coref.inference.rounds.Source;
 import coref.model.BadInputException;
 import coref.model.Mention;
-import coref.server.client.Feed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
@@ -21,8 +20,8 @@ import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
-final class InputOptions {
-  static final String FILES =
+public final class InputOptions {
+  public static final String FILES =
       "Mentions: NDJSON, or a table (.csv, .tsv, either with .gz, .parquet).";
 
   @Option(
@@ -67,28 +66,13 @@ final class InputOptions {
   TableFormat format;
 
   /** An option that would change nothing is a mistake. */
-  void check(List<Path> files) {
+  public void check(List<Path> files) {
     boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
     if ((mapped || lenient) && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
       throw new BadInputException(
           "--map, --type, --ignore, --number-rows and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
               .formatted(files.get(0)));
     }
-  }
-
-  /** The files as {@code ingest} sends them. The notes tell the user how tables were read. */
-  Feed.Format asLines(Consumer<String> notes) {
-    return (file, lines) -> {
-      if (formatOf(file).isEmpty()) {
-        Feed.Format.NDJSON.read(file, lines);
-        return;
-      }
-      try (TableMentions table = open(file, notes)) {
-        while (table.next()) {
-          lines.accept(table.line(), table.number());
-        }
-      }
-    };
   }
 
   /** The files as {@code resolve} reads them. A table cannot be cut, so one part reads it all. */
@@ -109,11 +93,13 @@ final class InputOptions {
     };
   }
 
-  private Optional<TableFormat> formatOf(Path file) {
+  /** The kind of table that the file is, or nothing for NDJSON. */
+  public Optional<TableFormat> formatOf(Path file) {
     return Optional.ofNullable(format).or(() -> TableFormat.of(file));
   }
 
-  private TableMentions open(Path file, Consumer<String> notes) throws IOException {
+  /** Opens a table. The notes tell the user how it is read. */
+  public TableMentions open(Path file, Consumer<String> notes) throws IOException {
     Mapping mapping = new Mapping(columns, type, ignored, numbered);
     return TableMentions.open(
         file, formatOf(file).orElseThrow(), encoding, mapping, lenient, notes);

@@ -1,2 +1,2 @@
 /** CSV and Parquet: tables as mentions, and answers as a table. */
-package coref.cli.tables;
+package coref.batch.tables;

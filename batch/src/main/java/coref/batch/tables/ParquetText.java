@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 

@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import static coref.model.Mention.Type.COMPANY;
 import static coref.model.Mention.Type.PERSON;

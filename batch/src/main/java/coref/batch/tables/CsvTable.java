@@ -1,4 +1,4 @@
-package coref.cli.tables;
+package coref.batch.tables;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonToken;
