@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import static coref.model.features.AttributeKeys.snakeCase;
 import static java.util.stream.Collectors.joining;
 
 import coref.model.BadInputException;
@@ -14,14 +15,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** A mapping applied to one table's header: which cells make each field and each attribute. */
 final class Layout {
   private static final List<String> FIELDS =
       List.of("id", "type", "name", "doc", "context", "revision");
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final int COLUMNS_SHOWN = 40;
 
   private final List<String> header;
@@ -33,7 +32,9 @@ final class Layout {
     this.header = header;
     this.mapping = mapping;
     mapping.ignored().forEach(column -> ignored.add(find(column, "--ignore")));
-    mapping.columns().forEach((field, columns) -> sources.put(field, findAll(field, columns)));
+    mapping
+        .columns()
+        .forEach((field, columns) -> sources.put(snakeCase(field), findAll(field, columns)));
     takeTheRestByName();
     List<String> remedies = new ArrayList<>();
     if (isMissing("name", false)) {
@@ -52,12 +53,6 @@ final class Layout {
     }
   }
 
-  /** "Birth Date" stands for birth_date. */
-  private static String key(String column) {
-    String words = PUNCTUATION.matcher(column.toLowerCase(Locale.ROOT)).replaceAll(" ");
-    return words.strip().replace(' ', '_');
-  }
-
   private List<Integer> findAll(String field, String columns) {
     String[] names = header.contains(columns) ? new String[] {columns} : columns.split("\\+", -1);
     return Arrays.stream(names).map(name -> find(name, "--map " + field)).toList();
@@ -68,7 +63,7 @@ final class Layout {
       return header.indexOf(column);
     }
     return IntStream.range(0, header.size())
-        .filter(i -> key(header.get(i)).equals(key(column)))
+        .filter(i -> snakeCase(header.get(i)).equals(snakeCase(column)))
         .findFirst()
         .orElseThrow(
             () ->
@@ -82,7 +77,7 @@ final class Layout {
     Set<Integer> taken = new HashSet<>(ignored);
     sources.values().forEach(taken::addAll);
     for (int i = 0; i < header.size(); i++) {
-      String key = key(header.get(i));
+      String key = snakeCase(header.get(i));
       if (taken.contains(i) || key.isEmpty() || header.get(i).startsWith("__index_level_")) {
         continue;
       }

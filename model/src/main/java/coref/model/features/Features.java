@@ -17,7 +17,6 @@ import java.util.Set;
 public record Features(
     Name name, String birthDate, String identifier, String gender, List<Field> fields) {
   private static final int MOST_FIELDS = 48;
-  private static final Map<String, String> KEYS = WordList.synonyms("attribute-keys.txt");
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -34,7 +33,7 @@ public record Features(
     List<Field> fields = new ArrayList<>(Math.min(MOST_FIELDS, mention.attrs().size()) + 1);
     FieldReader reader = new FieldReader();
     for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
-      String key = KEYS.getOrDefault(attribute.getKey(), attribute.getKey());
+      String key = AttributeKeys.canonical(attribute.getKey());
       String value = attribute.getValue();
       if (isBlank(value)) {
         continue;

@@ -27,7 +27,7 @@ record Contribution(
   /** The amount is 1 for a mention that joins, and -1 for one that leaves. */
   Contribution add(Mention mention, int amount) {
     spellings.mergeInt(new Spelling(mention.type(), shorten(mention.name())), amount, Integer::sum);
-    for (long term : Terms.of(mention.attrs())) {
+    for (long term : Terms.indexed(mention.attrs())) {
       terms.mergeInt(term, amount, Integer::sum);
     }
     if (amount > 0) {

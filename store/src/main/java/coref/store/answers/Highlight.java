@@ -2,11 +2,13 @@ package coref.store.answers;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.features.AttributeKeys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
 /** An attribute that a search result shows, to tell an entity from its namesakes. */
@@ -33,28 +35,36 @@ record Highlight(String key, String value) {
   static final Comparator<Highlight> ORDER =
       Comparator.comparingInt(Highlight::rank).thenComparing(Highlight::key);
 
-  /** The most telling of a mention's attributes. */
+  /** The most telling of a mention's attributes, under their canonical keys. */
   static List<Highlight> of(Map<String, String> attrs) {
+    Map<String, String> brief = new TreeMap<>();
+    attrs.forEach(
+        (key, value) -> {
+          if (isBrief(key, value)) {
+            brief.putIfAbsent(AttributeKeys.canonical(key), value);
+          }
+        });
     List<Highlight> highlights = new ArrayList<>(SHOWN);
     for (int i = 0; i < TELLING.size() && highlights.size() < SHOWN; i++) {
-      offer(TELLING.get(i), attrs.get(TELLING.get(i)), highlights);
-    }
-    for (Map.Entry<String, String> attr : attrs.entrySet()) {
-      if (highlights.size() < SHOWN && !TELLING.contains(attr.getKey())) {
-        offer(attr.getKey(), attr.getValue(), highlights);
+      String value = brief.remove(TELLING.get(i));
+      if (value != null) {
+        highlights.add(new Highlight(TELLING.get(i), value));
       }
     }
+    brief.forEach(
+        (key, value) -> {
+          if (highlights.size() < SHOWN) {
+            highlights.add(new Highlight(key, value));
+          }
+        });
     return highlights;
   }
 
-  /** Leaves out lists, and what is too long to take in at a glance. */
-  private static void offer(String key, String value, List<Highlight> highlights) {
-    if (value != null
-        && key.length() + value.length() <= MAX_LENGTH
+  /** Lists are not, nor is what is too long to take in at a glance. */
+  private static boolean isBrief(String key, String value) {
+    return key.length() + value.length() <= MAX_LENGTH
         && !value.isBlank()
-        && value.indexOf(';') < 0) {
-      highlights.add(new Highlight(key, value));
-    }
+        && value.indexOf(';') < 0;
   }
 
   /** Joins the candidates if there is room, or in place of a rarer value of the same attribute. */

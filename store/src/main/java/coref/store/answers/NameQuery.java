@@ -27,7 +27,7 @@ public record NameQuery(String name, Mention.Type type, Map<String, String> attr
             throw new BadInputException("an \"attr.\" is empty; give it a value, or leave it out");
           }
         });
-    if (!attrs.isEmpty() && Terms.of(attrs).length > MAX_VALUES) {
+    if (!attrs.isEmpty() && Terms.required(attrs).length > MAX_VALUES) {
       throw new BadInputException(
           "too many attributes; narrow by at most " + MAX_VALUES + " values");
     }

@@ -53,7 +53,7 @@ final class Search {
     this.name = SearchName.of(Contribution.shorten(query.name()));
     this.types =
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
-    this.terms = Terms.of(query.attrs());
+    this.terms = Terms.required(query.attrs());
     this.narrowed = terms.length > 0;
     this.limit = query.limit();
   }

@@ -1,13 +1,18 @@
 package coref.store.answers;
 
 import coref.model.Hashes;
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValues;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
 
 /**
- * A term stands for one value of one attribute: a hash of the key and the value's words. Each part
- * of a list such as {@code associates} is a value.
+ * A term stands for one value of one attribute: a hash of the canonical key and the value's words,
+ * or of the date that it gives. Each part of a list such as {@code associates} is a value.
+ *
+ * <p>Keys and dates are read as the model reads them, so a directory has to be rebuilt when the
+ * model's format changes.
  */
 final class Terms {
   /** Terms lie from 1 up to this. One wrong match is expected in 2^36 comparisons. */
@@ -18,25 +23,53 @@ final class Terms {
   /** A longer value has to match as it is written: transliteration is slow on long texts. */
   private static final int LONGEST_FOLDED = 500;
 
+  private static final int YEAR_DIGITS = 4;
+
   private Terms() {}
 
-  static long[] of(Map<String, String> attrs) {
+  /** What a mention is indexed under. A date is found by its month and its year too. */
+  static long[] indexed(Map<String, String> attrs) {
+    return of(attrs, true);
+  }
+
+  /** What an entity has to have in order to match a query. */
+  static long[] required(Map<String, String> attrs) {
+    return of(attrs, false);
+  }
+
+  private static long[] of(Map<String, String> attrs, boolean withPartialDates) {
     LongList terms = new LongArrayList();
     attrs.forEach(
-        (key, value) -> {
+        (sent, value) -> {
+          String key = AttributeKeys.canonical(sent);
           for (String part : value.split(";", 0)) {
-            if (!part.isBlank()) {
-              terms.add(of(key, part));
+            String date = AttributeValues.date(key, part);
+            if (date != null) {
+              terms.add(hash(key, date));
+              for (int end = YEAR_DIGITS; withPartialDates && end < date.length(); end += 2) {
+                terms.add(hash(key, date.substring(0, end)));
+              }
+            } else if (!part.isBlank()) {
+              terms.add(hash(key, folded(part)));
             }
           }
         });
     return terms.toLongArray();
   }
 
-  /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
+  /** The term of one value under a canonical key. */
   static long of(String key, String value) {
+    String date = AttributeValues.date(key, value);
+    return hash(key, date == null ? folded(value) : date);
+  }
+
+  /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
+  private static String folded(String value) {
     String letters = value.length() > LONGEST_FOLDED ? "" : SearchWords.joined(value);
-    long hash = Hashes.of(Hashes.of(key), Hashes.of(letters.isEmpty() ? value.strip() : letters));
-    return Math.max(1, hash & (LIMIT - 1));
+    return letters.isEmpty() ? value.strip() : letters;
+  }
+
+  private static long hash(String key, String value) {
+    return Math.max(1, Hashes.of(Hashes.of(key), Hashes.of(value)) & (LIMIT - 1));
   }
 }

@@ -94,6 +94,41 @@ class SearchTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "City, leeds, 1",
+    "dob, 1953-10-24, 1",
+    "Birth date, 24 October 1953, 1",
+    "birth_date, 1953-10, 1",
+    "birth_date, 1953, 1",
+    "birth_date, 1971-04-19, 2",
+    "dateOfBirth, 19/04/1971, 2",
+    "share_class, B, 2",
+    "appointment_date, 2020-01-31, 2",
+    "birth_date, about 50 years ago, 3",
+    "birth_date, 1953-10-25, 0",
+    "birth_date, 1953-11, 0",
+    "birth_place, Leeds, 0"
+  })
+  void narrowsHoweverAKeyOrADateIsSpelled(String key, String value, int meant) {
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "birth_date", "1953-10-24"));
+    add(
+        2,
+        "Maria Okafor",
+        Map.of("DOB", "19/04/1971", "Share-Class", "B", "Appointment Date", "31 Jan 2020"));
+    add(3, "Maria Okafor", Map.of("born", "about 50 years ago"));
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of(key, value)))
+        .isEqualTo(meant == 0 ? List.of() : List.of(entity(meant)));
+  }
+
+  @Test
+  void aHitShowsItsAttributesUnderTheirCanonicalKeys() {
+    add(1, "Maria Okafor", Map.of("DOB", "19/04/1971", "Share-Class", "B"));
+    List<Hit> hits = corpus.publish().search(new NameQuery("Okafor", null, Map.of(), 1)).join();
+    assertThat(hits.get(0).entity().attrs())
+        .isEqualTo(Map.of("birth_date", "19/04/1971", "share_class", "B"));
+  }
+
   private static List<String> typos(String name) {
     List<String> typos = new ArrayList<>();
     for (int i = name.startsWith("m ") ? 2 : 0; i <= name.length(); i++) {

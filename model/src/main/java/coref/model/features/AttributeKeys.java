@@ -1,0 +1,62 @@
+package coref.model.features;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * What an attribute's key means. Mentions are stored and returned with their keys as they were
+ * sent, so whatever compares two keys has to compare their {@linkplain #canonical canonical} forms.
+ */
+public final class AttributeKeys {
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
+
+  /** Each synonym as it is listed and without its underscores, as "DateOfBirth" has none. */
+  private static final Map<String, String> WELL_KNOWN = new HashMap<>();
+
+  static {
+    WordList.synonyms("attribute-keys.txt")
+        .forEach(
+            (synonym, key) -> {
+              WELL_KNOWN.put(synonym, key);
+              WELL_KNOWN.put(synonym.replace("_", ""), key);
+            });
+  }
+
+  private AttributeKeys() {}
+
+  /** "Birth Date", "DOB" and "dateOfBirth" all give birth_date; "Share-Class" gives share_class. */
+  public static String canonical(String key) {
+    String known = WELL_KNOWN.get(key);
+    if (known != null) {
+      return known;
+    }
+    String snakeCase = snakeCase(key);
+    return snakeCase.isEmpty()
+        ? key
+        : WELL_KNOWN.getOrDefault(snakeCase.replace("_", ""), snakeCase);
+  }
+
+  /** The key's words in lower case, joined by underscores. Empty if it has no letter or digit. */
+  public static String snakeCase(String key) {
+    if (isSnakeCase(key)) {
+      return key;
+    }
+    String words = PUNCTUATION.matcher(key.toLowerCase(Locale.ROOT)).replaceAll(" ");
+    return words.strip().replace(' ', '_');
+  }
+
+  /** Nearly all keys are, and this runs for every attribute of every mention. */
+  private static boolean isSnakeCase(String key) {
+    char previous = '_';
+    for (int i = 0; i < key.length(); i++) {
+      char c = key.charAt(i);
+      if (c == '_' ? previous == '_' : (c < 'a' || c > 'z') && (c < '0' || c > '9')) {
+        return false;
+      }
+      previous = c;
+    }
+    return previous != '_';
+  }
+}
