@@ -16,6 +16,7 @@
   <modules>
     <module>model</module>
     <module>inference</module>
+    <module>spark</module>
     <module>store</module>
     <module>cluster</module>
     <module>server</module>

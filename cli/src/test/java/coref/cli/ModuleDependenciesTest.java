@@ -23,6 +23,7 @@ final class ModuleDependenciesTest {
   @CsvSource({
     "model,     model",
     "inference, model inference",
+    "spark,     model inference spark",
     "store,     model inference store",
     "cluster,   model inference store cluster spark bookkeeper zookeeper curator",
     "server,    model inference store cluster server curator",

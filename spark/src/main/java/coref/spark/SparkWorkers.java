@@ -1,0 +1,193 @@
+package coref.spark;
+
+import coref.inference.stage.Packet;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.PartitionPruningRDD;
+import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.util.CollectionAccumulator;
+import scala.Function1;
+
+/**
+ * Runs each stage as one Spark job, with a task for each shard. A stage's mail and its writes both
+ * go into one shuffle, so all state is in Spark's lineage: scheduling, retries, speculation and the
+ * recomputation of lost output are Spark's. Tallies return by accumulator.
+ */
+public final class SparkWorkers implements Workers, AutoCloseable {
+  private final JavaSparkContext spark;
+  private final ShuffleLayout layout;
+  private final TaskFailures failures = new TaskFailures();
+  private final List<CompletedStage> completed = new ArrayList<>();
+  private final List<Shuffle> shuffles = new ArrayList<>();
+  private final List<JavaRDD<byte[]>> cached = new ArrayList<>();
+
+  /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
+  private final List<CollectionAccumulator<TaskReport>> reports = new ArrayList<>();
+
+  /** The shards with the writes of all stages so far. */
+  private JavaRDD<ShardState> written;
+
+  /** The same, with the last stage's mail. */
+  private JavaRDD<ShardState> delivered;
+
+  private record Shuffle(JavaPairRDD<Integer, byte[]> input, JavaRDD<byte[]> output) {}
+
+  /**
+   * @param shards one runner in each partition, in the order of the shards. A task prefers its
+   *     partition's locations, which Spark asks for anew whenever it submits a stage. Without any,
+   *     it prefers the executor that has cached the shard's writes
+   */
+  public SparkWorkers(JavaRDD<ShardRunner> shards) {
+    spark = JavaSparkContext.fromSparkContext(shards.context());
+    layout = ShuffleLayout.of(shards.getNumPartitions(), spark.getConf());
+    written = shards.mapPartitions(ShardState::open);
+    delivered = written;
+    spark.sc().addSparkListener(failures);
+  }
+
+  @Override
+  public Sharding sharding() {
+    return new Sharding(layout.shards());
+  }
+
+  /**
+   * @throws StageFailedException once Spark has used up its attempts. Close these workers then
+   */
+  @Override
+  public Tally run(Stage stage) {
+    long began = System.nanoTime();
+    CollectionAccumulator<TaskReport> accumulator = spark.sc().collectionAccumulator();
+    reports.add(accumulator);
+    JavaRDD<byte[]> output =
+        shuffle(
+            delivered.mapPartitionsToPair(new StageTask(stage, layout, accumulator)),
+            layout.partitions());
+    materialize(stage.name(), output);
+
+    List<TaskReport> inOrderOfArrival = accumulator.value();
+    TaskReport[] byShard = new TaskReport[layout.shards()];
+    String lastExecutor = null;
+    for (TaskReport report : inOrderOfArrival) {
+      if (byShard[report.shard()] == null) {
+        byShard[report.shard()] = report;
+        lastExecutor = report.executor();
+      }
+    }
+    List<TaskReport> tasks = List.of(byShard);
+    deliver(output, tasks);
+    completed.add(new CompletedStage(stage.name(), System.nanoTime() - began, tasks, lastExecutor));
+    checkReruns();
+    Tally tally = new Tally();
+    tasks.forEach(task -> tally.add(task.tally()));
+    return tally;
+  }
+
+  /** Only an action starts a map stage, so this one counts a partition that is always empty. */
+  private void materialize(String name, JavaRDD<byte[]> output) {
+    int empty = layout.emptyPartition();
+    failures.clear();
+    spark.setJobDescription(name);
+    Future<Long> job = select(output, new ShuffleLayout.Range(empty, empty + 1)).countAsync();
+    try {
+      job.get();
+    } catch (ExecutionException e) {
+      throw failures.explain(name, e);
+    } catch (InterruptedException e) {
+      job.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted during " + name, e);
+    }
+  }
+
+  /** Splits a stage's output into the writes, which all later stages read, and the next's mail. */
+  private void deliver(JavaRDD<byte[]> output, List<TaskReport> tasks) {
+    if (tasks.stream().anyMatch(task -> task.bytesWritten() > 0)) {
+      JavaRDD<byte[]> writes =
+          select(output, layout.writes()).persist(StorageLevel.MEMORY_AND_DISK());
+      cached.add(writes);
+      written = written.zipPartitions(writes, ShardState::addWrites);
+    }
+    delivered = written;
+    List<Long> sent = tasks.stream().map(TaskReport::bytesSent).filter(n -> n > 0).toList();
+    if (!sent.stream().allMatch(layout::isRelayed)) {
+      delivered = delivered.zipPartitions(select(output, layout.direct()), ShardState::addMail);
+    }
+    if (sent.stream().anyMatch(layout::isRelayed)) {
+      JavaPairRDD<Integer, byte[]> forwarded =
+          select(output, layout.relays())
+              .mapPartitionsToPair(
+                  batches -> PacketBatches.encode(PacketBatches.decode(batches), Packet::to));
+      delivered = delivered.zipPartitions(shuffle(forwarded, layout.shards()), ShardState::addMail);
+    }
+  }
+
+  /** A rerun that differs from the first run would double or drop mentions. */
+  private void checkReruns() {
+    for (int stage = 0; stage < completed.size(); stage++) {
+      for (TaskReport rerun : reports.get(stage).value()) {
+        TaskReport first = completed.get(stage).tasks().get(rerun.shard());
+        if (rerun.bytesSent() != first.bytesSent()
+            || rerun.bytesWritten() != first.bytesWritten()) {
+          throw new IllegalStateException(
+              "Stage %s is not deterministic: two runs on shard %d differ in the size of their output"
+                  .formatted(completed.get(stage).name(), rerun.shard()));
+        }
+      }
+    }
+  }
+
+  /** A record's key is its partition. */
+  private JavaRDD<byte[]> shuffle(JavaPairRDD<Integer, byte[]> input, int partitions) {
+    JavaRDD<byte[]> output = input.partitionBy(new HashPartitioner(partitions)).values();
+    shuffles.add(new Shuffle(input, output));
+    return output;
+  }
+
+  private static JavaRDD<byte[]> select(JavaRDD<byte[]> all, ShuffleLayout.Range range) {
+    return all.wrapRDD(PartitionPruningRDD.create(all.rdd(), new InRange(range)));
+  }
+
+  private record InRange(ShuffleLayout.Range range)
+      implements Function1<Object, Object>, Serializable {
+    @Override
+    public Object apply(Object partition) {
+      return (int) partition >= range.first() && (int) partition < range.end();
+    }
+  }
+
+  /** Each shard as the stages so far have left it, one in each partition, to read results from. */
+  public JavaRDD<ShardState> shards() {
+    return written;
+  }
+
+  public List<CompletedStage> completed() {
+    return List.copyOf(completed);
+  }
+
+  /** Has the executors drop the cached writes and the shuffle files, without waiting for them. */
+  @Override
+  public void close() {
+    spark.sc().removeSparkListener(failures);
+    if (spark.sc().isStopped()) {
+      return;
+    }
+    cached.forEach(writes -> writes.unpersist(false));
+    for (Shuffle shuffle : shuffles) {
+      // Spark would clean all ancestors too, once for every path to them, and the paths double
+      // with each stage. It stops at an RDD that is marked as persistent. Nothing is stored.
+      shuffle.input().persist(StorageLevel.DISK_ONLY());
+      shuffle.output().rdd().cleanShuffleDependencies(false);
+    }
+  }
+}

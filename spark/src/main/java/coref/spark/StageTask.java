@@ -1,0 +1,67 @@
+package coref.spark;
+
+import coref.inference.stage.Packet;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.PairFlatMapFunction;
+import org.apache.spark.util.CollectionAccumulator;
+import org.apache.spark.util.TaskCompletionListener;
+import scala.Tuple2;
+
+/** The executor's side: runs a stage on one shard, and keys its output by shuffle partition. */
+record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskReport> reports)
+    implements PairFlatMapFunction<Iterator<ShardState>, Integer, byte[]> {
+
+  @Override
+  public Iterator<Tuple2<Integer, byte[]>> call(Iterator<ShardState> only) throws IOException {
+    ShardState shard = only.next();
+    long began = System.nanoTime();
+    ShardRunner.Result result = shard.run(stage);
+    long bytesSent = result.sent().stream().mapToLong(packet -> packet.bytes().length).sum();
+    reportAtEnd(shard, result, System.nanoTime() - began, bytesSent);
+
+    Iterator<Tuple2<Integer, byte[]>> mail =
+        PacketBatches.encode(
+            result.sent(), layout.isRelayed(bytesSent) ? layout::relayPartition : Packet::to);
+    if (result.writes().length == 0) {
+      return mail;
+    }
+    int partition = layout.writes().first() + shard.index();
+    Iterator<Tuple2<Integer, byte[]>> writes =
+        List.of(new Tuple2<>(partition, result.writes())).iterator();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return writes.hasNext() || mail.hasNext();
+      }
+
+      @Override
+      public Tuple2<Integer, byte[]> next() {
+        return writes.hasNext() ? writes.next() : mail.next();
+      }
+    };
+  }
+
+  /** By then the shuffle file is written. Spark drops the report of a task that fails. */
+  private void reportAtEnd(
+      ShardState shard, ShardRunner.Result result, long stageNanos, long bytesSent) {
+    int index = shard.index();
+    long startNanos = shard.startNanos();
+    Tally tally = result.tally();
+    long bytesWritten = result.writes().length;
+    String executor = SparkEnv.get().executorId();
+    TaskCompletionListener report =
+        context -> {
+          long exchangeNanos = System.nanoTime() - startNanos - stageNanos;
+          reports.add(
+              new TaskReport(
+                  index, executor, tally, stageNanos, exchangeNanos, bytesSent, bytesWritten));
+        };
+    TaskContext.get().addTaskCompletionListener(report);
+  }
+}

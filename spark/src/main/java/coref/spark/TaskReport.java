@@ -1,0 +1,21 @@
+package coref.spark;
+
+import coref.inference.stage.Tally;
+import java.io.Serializable;
+
+/**
+ * What the driver hears of one stage on one shard.
+ *
+ * @param executor Spark's id of the executor that ran it
+ * @param stageNanos the stage's own work
+ * @param exchangeNanos the rest of the task: fetching its inputs and writing its shuffle file
+ */
+public record TaskReport(
+    int shard,
+    String executor,
+    Tally tally,
+    long stageNanos,
+    long exchangeNanos,
+    long bytesSent,
+    long bytesWritten)
+    implements Serializable {}
