@@ -39,15 +39,19 @@ export async function operations({ epoch }) {
 }
 
 /** What an operator should know first. docs/runbook.md says what to do about each. */
-function findings({ snapshot, nodes, storage, distributor }) {
+function findings({ snapshot, epochs, nodes, storage, distributor }) {
   const found = [];
   const note = (applies, tone, words) => applies && found.push([tone, words]);
+  note(
+    epochs.failing,
+    "danger",
+    `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
+  );
   if (nodes) {
     const down = nodes.filter(({ live }) => !live).map(({ id }) => id);
     const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);
     note(storage.bookies.length < 3, "danger", "Fewer than three bookies can write: ingest is refused.");
     note(!distributor, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
-    note(distributor?.last_error, "danger", `The last attempt at an epoch failed: ${distributor?.last_error}`);
     note(down.length, "warning", `Down: ${down.join(", ")}.`);
     note(unwritable.length, "warning", `Bookie down or full: ${unwritable.join(", ")}.`);
     note(
@@ -90,14 +94,15 @@ function lacksBookie(node, storage) {
   return node.live && !node.draining && !storage.bookies.includes(node.address);
 }
 
-function tiles({ snapshot, waiting, distributor }) {
+function tiles({ snapshot, epochs, waiting, distributor }) {
+  const search = snapshot.settled ? "settled" : "the search has work left";
   const tile = (caption, value, detail) =>
     h("div", { class: "card" }, h("dt", {}, caption), h("dd", {}, value, h("small", {}, detail)));
   return h(
     "dl",
     { class: "tiles" },
     tile("Mentions", number(snapshot.mentions), `in ${count(snapshot.shards, "shard")}`),
-    tile("Entities", number(snapshot.entities), snapshot.settled ? "settled" : "the search has work left"),
+    tile("Entities", number(snapshot.entities), epochs.failing ? "out of date: epochs are failing" : search),
     tile(
       "Score",
       number(snapshot.score),

@@ -4,12 +4,15 @@ import coref.batch.InputOptions;
 import coref.batch.Progress;
 import coref.batch.tables.TableMentions;
 import coref.model.BadInputException;
+import coref.server.client.CorefClient;
+import coref.server.client.FailureWatch;
 import coref.server.client.Feed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -34,6 +37,13 @@ final class IngestCommand implements Callable<Integer> {
   boolean await;
 
   @Option(
+      names = "--failure-timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "600",
+      description = "With --wait, exits 1 once an epoch has kept failing for so long.")
+  int failureTimeout;
+
+  @Option(
       names = "--parallel",
       paramLabel = "N",
       description = "Requests under way at once. By default two for each URL, and at least four.")
@@ -48,8 +58,10 @@ final class IngestCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
     Ranges.check("--parallel", requests, 1, 4096);
+    Ranges.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
     input.check(files);
-    Feed feed = new Feed(service.client(PATIENCE), requests);
+    CorefClient client = service.client(PATIENCE);
+    Feed feed = new Feed(client, requests);
     PrintWriter out = spec.commandLine().getOut();
     try (Progress progress = new Progress(spec.commandLine().getErr())) {
       if (!unchecked) {
@@ -60,8 +72,12 @@ final class IngestCommand implements Callable<Integer> {
       send(feed);
       out.println(feed.acknowledged() + " mentions acknowledged.");
       if (await) {
-        progress.doing("waiting for a settled snapshot that holds them");
-        out.println(StatusCommand.describe(feed.awaitSettled()));
+        FailureWatch failures = new FailureWatch(client, Duration.ofSeconds(failureTimeout));
+        progress.doing(
+            () ->
+                Objects.requireNonNullElse(
+                    failures.failure(), "waiting for a settled snapshot that holds them"));
+        out.println(StatusCommand.describe(feed.awaitSettled(failures)));
       }
     }
     return 0;

@@ -1,6 +1,7 @@
 package coref.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.client.FailureWatch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -37,17 +38,20 @@ final class StatusCommand implements Callable<Integer> {
 
   /** A snapshot in one line. */
   static String describe(JsonNode snapshot) {
+    return describe(snapshot, snapshot.path("settled").asBoolean() ? "settled" : "not settled yet");
+  }
+
+  private static String describe(JsonNode snapshot, String state) {
     return "Epoch %s: %s mentions in %s entities, %s."
         .formatted(
-            snapshot.path("epoch"),
-            snapshot.path("mentions"),
-            snapshot.path("entities"),
-            snapshot.path("settled").asBoolean() ? "settled" : "not settled yet");
+            snapshot.path("epoch"), snapshot.path("mentions"), snapshot.path("entities"), state);
   }
 
   static void print(JsonNode status, PrintWriter out) {
     JsonNode snapshot = status.path("snapshot");
-    out.println(describe(snapshot));
+    String failure = FailureWatch.describe(status.path("epochs"));
+    out.println(
+        failure == null ? describe(snapshot) : describe(snapshot, "OUT OF DATE") + "\n" + failure);
     row(out, "published", snapshot.path("published_at").asText());
     row(out, "score", snapshot.path("score").asText());
     String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";
@@ -71,9 +75,6 @@ final class StatusCommand implements Callable<Integer> {
     JsonNode distributor = status.path("distributor");
     if (!distributor.isMissingNode()) {
       row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
-    }
-    if (distributor.hasNonNull("last_error")) {
-      row(out, "last error", distributor.path("last_error").asText());
     }
     if (status.has("nodes")) {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");

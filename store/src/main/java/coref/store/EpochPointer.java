@@ -34,6 +34,16 @@ public interface EpochPointer {
    */
   void retireBefore(long epoch) throws IOException, DeposedException;
 
+  /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
+  Attempts attempts() throws IOException;
+
+  /**
+   * Replaces the record of attempts.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(Attempts attempts) throws IOException, DeposedException;
+
   /** Asks for a refit, durably. Any node may. */
   void requestRefit() throws IOException;
 

@@ -213,6 +213,16 @@ public abstract class StorageContract {
   }
 
   @Test
+  void theRecordOfAttemptsOutlivesARestart() throws Exception {
+    Attempts attempts = Attempts.of(7).began();
+    storage.pointer().record(attempts);
+    attempts = attempts.failed("IOException", "no room", 1);
+    storage.pointer().record(attempts);
+    reopen();
+    assertThat(storage.pointer().attempts()).isEqualTo(attempts);
+  }
+
+  @Test
   void ticketsRiseThroughARestart() throws Exception {
     long first = storage.pointer().nextTicket();
     long second = storage.pointer().nextTicket();

@@ -12,6 +12,7 @@ record Pointer(long epoch, long oldest, boolean moving) {
   static final String ZNODE = "/coref/pointer";
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
+  static final String ATTEMPTS = "/coref/attempts";
   static final String REFITS = "/coref/refits";
 
   /** Its version is the last ticket that was given out. */

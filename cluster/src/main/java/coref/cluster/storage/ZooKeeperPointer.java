@@ -1,6 +1,7 @@
 package coref.cluster.storage;
 
 import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.Attempts;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
@@ -102,6 +103,27 @@ final class ZooKeeperPointer implements EpochPointer {
       ops.add(set(new Pointer(now.epoch(), oldest, now.moving()), version++));
       commitAsLeader(ops.toArray(Op[]::new));
     }
+  }
+
+  @Override
+  public Attempts attempts() throws IOException {
+    return ZooKeepers.call(
+        () -> {
+          try {
+            return Attempts.fromBytes(curator.getData().forPath(Pointer.ATTEMPTS));
+          } catch (KeeperException.NoNodeException e) {
+            return Attempts.NONE;
+          }
+        });
+  }
+
+  @Override
+  public void record(Attempts attempts) throws IOException, DeposedException {
+    boolean exists = ZooKeepers.call(() -> curator.checkExists().forPath(Pointer.ATTEMPTS)) != null;
+    commitAsLeader(
+        exists
+            ? Op.setData(Pointer.ATTEMPTS, attempts.toBytes(), -1)
+            : LatestEpoch.create(Pointer.ATTEMPTS, attempts.toBytes()));
   }
 
   @Override

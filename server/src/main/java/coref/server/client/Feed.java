@@ -142,13 +142,21 @@ public final class Feed {
   }
 
   /**
+   * {@link #awaitSettled(FailureWatch)}, giving up on an epoch that has been failing for ten
+   * minutes.
+   */
+  public JsonNode awaitSettled() throws IOException, InterruptedException {
+    return awaitSettled(new FailureWatch(client, Duration.ofMinutes(10)));
+  }
+
+  /**
    * Returns a settled snapshot that holds all that was sent.
    *
    * <p>Counting mentions would not tell, given repeats and other writers. Two epochs from now they
    * are certainly held, but an idle system publishes no more, so the gateways that acknowledged
    * them are asked as well. If one of those is gone, a repeated mention brings on another epoch.
    */
-  public JsonNode awaitSettled() throws IOException, InterruptedException {
+  public JsonNode awaitSettled(FailureWatch failures) throws IOException, InterruptedException {
     JsonNode snapshot = client.latest();
     long certain = epoch(snapshot) + 2;
     long prompted = -1;
@@ -166,6 +174,7 @@ public final class Feed {
           prompted = epoch;
         }
       }
+      failures.check();
       Thread.sleep(POLL.toMillis());
       snapshot = client.latest();
       seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();

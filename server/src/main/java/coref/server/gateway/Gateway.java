@@ -48,7 +48,7 @@ public final class Gateway implements AutoCloseable {
     Explanations explanations = new Explanations(epochs, queries, scorers);
     Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
-    Operations operations = new Operations(deployment, epochs, ingest, blocking);
+    Operations operations = new Operations(deployment, epochs, ingest, metrics, blocking);
     Pages pages = new Pages();
     routes =
         List.of(
@@ -72,10 +72,11 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),
+            Route.get("/v1/status/epochs", READ, operations::epochStatus),
             Route.post("/v1/refit", ADMIN, operations::refit),
             Route.get("/healthz", null, operations::health),
             Route.get("/readyz", null, operations::readiness),
-            Route.get("/metrics", null, metrics::scrape),
+            Route.get("/metrics", null, operations::metrics),
             Route.get("/openapi.json", null, operations::openApi),
             Route.get("/", null, pages::start),
             Route.get("/pages/{file}", null, pages::file));

@@ -1,8 +1,7 @@
 package coref.server.gateway;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import coref.inference.rows.Resolution;
+import coref.store.Attempts;
 import coref.store.Manifest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -14,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -57,6 +55,8 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
+  private volatile Attempts attempts = Attempts.NONE;
+
   void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
     Supplier<Resolution> resolution = () -> snapshot.get().resolution();
     gauge("epoch", "The newest epoch known here", () -> snapshot.get().epoch());
@@ -68,7 +68,21 @@ final class Metrics {
         "contradicted_decisions",
         "Those of them that are contradicted",
         () -> resolution.get().contradicted());
-    gauge("settled", "1 if that epoch is settled", () -> resolution.get().settled() ? 1 : 0);
+    Supplier<EpochHealth> health = () -> EpochHealth.of(attempts, snapshot.get());
+    gauge(
+        "settled",
+        "1 if that epoch is settled, and the next is not failing",
+        () -> resolution.get().settled() && !health.get().failing() ? 1 : 0);
+    GaugeWithCallback.builder()
+        .name("coref_epoch_failures")
+        .help("Failed attempts at the next epoch, with the cause of the last")
+        .labelNames("cause")
+        .callback(
+            gauge -> {
+              EpochHealth now = health.get();
+              gauge.call(now.failures(), now.failing() ? now.cause() : "");
+            })
+        .register(registry);
     gauge("epoch_seconds", "How long it took", () -> snapshot.get().report().millis() / 1e3);
     gauge(
         "published_timestamp_seconds",
@@ -96,6 +110,10 @@ final class Metrics {
         .register(registry);
   }
 
+  void saw(Attempts latest) {
+    attempts = latest;
+  }
+
   void answered(String route, int status, long nanos) {
     requests.labelValues(route, Integer.toString(status)).observe(nanos / 1e9);
   }
@@ -112,7 +130,7 @@ final class Metrics {
     acknowledged.inc(mentions);
   }
 
-  CompletableFuture<Reply> scrape(Request request) {
+  Reply scrape() {
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
@@ -120,6 +138,6 @@ final class Metrics {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return completedFuture(Reply.of(writer.getContentType(), text.toByteArray()));
+    return Reply.of(writer.getContentType(), text.toByteArray());
   }
 }

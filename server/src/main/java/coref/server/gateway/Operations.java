@@ -13,18 +13,21 @@ import java.util.concurrent.CompletableFuture;
 /** What operators and their tools ask. */
 final class Operations {
   private static final int PATIENCE_SECONDS = 5;
+  private static final int METRICS_TIMEOUT_SECONDS = 1;
 
   private final Deployment deployment;
   private final Epochs epochs;
   private final Ingest ingest;
+  private final Metrics metrics;
   private final Pool blocking;
   private final Reply openApi;
 
-  Operations(Deployment deployment, Epochs epochs, Ingest ingest, Pool blocking)
+  Operations(Deployment deployment, Epochs epochs, Ingest ingest, Metrics metrics, Pool blocking)
       throws IOException {
     this.deployment = deployment;
     this.epochs = epochs;
     this.ingest = ingest;
+    this.metrics = metrics;
     this.blocking = blocking;
     try (InputStream file = Operations.class.getResourceAsStream("/openapi.json")) {
       openApi = Reply.of(Reply.JSON, file.readAllBytes());
@@ -53,17 +56,42 @@ final class Operations {
     return epochs.readLatest(
         snapshot ->
             blocking
-                .call(deployment::describe)
-                .orTimeout(PATIENCE_SECONDS, SECONDS)
-                .thenApply(description -> status(snapshot, description)));
+                .call(() -> status(snapshot, deployment.describe()))
+                .orTimeout(PATIENCE_SECONDS, SECONDS));
   }
 
-  private Reply status(Manifest snapshot, Map<String, Object> description) {
+  /** The part of the status that is cheap enough for every feed to poll. */
+  CompletableFuture<Reply> epochStatus(Request request) {
+    return epochs.readLatest(
+        snapshot ->
+            blocking
+                .call(() -> epochHealth(snapshot))
+                .orTimeout(PATIENCE_SECONDS, SECONDS)
+                .thenApply(
+                    health -> Reply.object(json -> json.writeObjectField("epochs", health))));
+  }
+
+  /** The other metrics are served even if the storage is out of reach. */
+  CompletableFuture<Reply> metrics(Request request) {
+    return blocking
+        .call(() -> deployment.storage().pointer().attempts())
+        .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
+        .thenAccept(metrics::saw)
+        .handle((done, failure) -> metrics.scrape());
+  }
+
+  private EpochHealth epochHealth(Manifest snapshot) throws IOException {
+    return EpochHealth.of(deployment.storage().pointer().attempts(), snapshot);
+  }
+
+  private Reply status(Manifest snapshot, Map<String, Object> description) throws IOException {
+    EpochHealth health = epochHealth(snapshot);
     return Reply.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
           Snapshots.writeFigures(snapshot, json);
           json.writeEndObject();
+          json.writeObjectField("epochs", health);
           json.writeNumberField("waiting", ingest.waiting(snapshot));
           Json.writeAll(description, json);
         });

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
 import coref.server.client.Exporter;
+import coref.server.client.FailureWatch;
 import coref.server.client.Feed;
 import java.io.IOException;
 import java.net.URI;
@@ -83,6 +84,25 @@ class ClientTest {
     Rig.await(() -> rig.waiting() == 0);
     rig.restartGateway();
     assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void whileEpochsFailTheStatusTheMetricsAndAWaitingFeedSayWhy() throws Exception {
+    rig.resolve(Rig.mentions(0, 5));
+    rig.epochsBroken = true;
+    Feed feed = new Feed(rig.client(), 1);
+    feed.send(file(Rig.mentions(5, 5)));
+    assertThatThrownBy(() -> feed.awaitSettled(new FailureWatch(rig.client(), Duration.ZERO)))
+        .hasMessageContainingAll("is failing", "the disk is on fire");
+    assertThat(rig.get("/v1/status").json().at("/epochs/error").asText()).contains("on fire");
+    assertThat(rig.get("/metrics").response().body())
+        .contains("coref_epoch_failures{cause=\"IOException\"}", "coref_settled 0");
+
+    rig.epochsBroken = false;
+    assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(10);
+    assertThat(rig.get("/v1/status").json().at("/epochs/failing").asBoolean()).isFalse();
+    assertThat(rig.get("/metrics").response().body())
+        .contains("coref_epoch_failures{cause=\"\"} 0", "coref_settled 1");
   }
 
   @Test

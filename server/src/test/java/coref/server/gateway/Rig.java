@@ -73,6 +73,7 @@ final class Rig implements Deployment, AutoCloseable {
   }
 
   volatile boolean epochsHeld;
+  volatile boolean epochsBroken;
   volatile boolean cutOff;
   volatile boolean logBroken;
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
@@ -143,7 +144,10 @@ final class Rig implements Deployment, AutoCloseable {
     }
   }
 
-  private void awaitRelease() throws InterruptedException {
+  private void awaitRelease() throws IOException, InterruptedException {
+    if (epochsBroken) {
+      throw new IOException("the disk is on fire");
+    }
     while (epochsHeld) {
       Thread.sleep(10);
     }

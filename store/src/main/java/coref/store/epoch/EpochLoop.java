@@ -68,6 +68,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Loader loader;
   private final Settings settings;
   private final Bursts bursts;
+  private final AttemptLog attempts;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
@@ -90,6 +91,7 @@ public final class EpochLoop implements AutoCloseable {
     this.builder = builder;
     this.loader = loader;
     this.settings = settings;
+    this.attempts = new AttemptLog(storage.pointer());
     this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
   }
 
@@ -111,7 +113,7 @@ public final class EpochLoop implements AutoCloseable {
           if (!published) {
             awaitWakeUp();
           }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | VirtualMachineError e) {
           if (closed || Thread.currentThread().isInterrupted()) {
             return;
           }
@@ -137,12 +139,14 @@ public final class EpochLoop implements AutoCloseable {
     }
     Manifest base = storage.pointer().latest();
     collector.saw(base);
+    attempts.follow(base.epoch() + 1);
     Cut cut = storage.log().cut(base.cut());
     long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
     if (LogSource.between(base.cut(), cut).isEmpty()
         && !builder.isWorthAnEpoch(base)
         && refitRequests == base.refitRequests()) {
       bursts.idle();
+      attempts.idle();
       return false;
     }
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
@@ -150,6 +154,7 @@ public final class EpochLoop implements AutoCloseable {
         bursts.beginsLoad(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
+    attempts.began();
     Manifest next = builder.build(base, cut, refitRequests, beginsLoad);
     loader.load(next);
     LOG.info("epoch {}: publishing", next.epoch());
@@ -197,7 +202,8 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  private void pauseAfter(Exception failure) throws InterruptedException {
+  private void pauseAfter(Throwable failure) throws InterruptedException {
+    attempts.failed(failure);
     status = new Status(status.backlog, status.failuresInARow + 1, failure.toString());
     Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
   }

@@ -2,6 +2,7 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.Attempts;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class LocalPointer implements EpochPointer {
   private volatile Manifest latest;
   private volatile long oldest;
   private volatile long refitRequests;
+  private volatile Attempts attempts = Attempts.NONE;
   private long tickets;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
@@ -40,6 +42,9 @@ final class LocalPointer implements EpochPointer {
     }
     if (Files.exists(refitFile())) {
       refitRequests = Long.parseLong(Files.readString(refitFile()).strip());
+    }
+    if (Files.exists(attemptsFile())) {
+      attempts = Attempts.fromBytes(Files.readAllBytes(attemptsFile()));
     }
     if (Files.exists(ticketFile())) {
       tickets = Long.parseLong(Files.readString(ticketFile()).strip());
@@ -96,6 +101,18 @@ final class LocalPointer implements EpochPointer {
   }
 
   @Override
+  public Attempts attempts() {
+    return attempts;
+  }
+
+  /** It is reported even if the disk is full. It has to outlast the process, but no power cut. */
+  @Override
+  public void record(Attempts next) throws IOException {
+    attempts = next;
+    Files.write(attemptsFile(), next.toBytes());
+  }
+
+  @Override
   public synchronized void requestRefit() throws IOException {
     long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
     Durable.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
@@ -128,6 +145,10 @@ final class LocalPointer implements EpochPointer {
 
   private Path refitFile() {
     return folder.resolve("refit-requests");
+  }
+
+  private Path attemptsFile() {
+    return folder.resolve("attempts");
   }
 
   private Path ticketFile() {

@@ -11,6 +11,7 @@ import coref.inference.rows.Resolution;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import coref.store.Attempts;
 import coref.store.Blobs;
 import coref.store.Cut;
 import coref.store.EpochPointer;
@@ -265,6 +266,20 @@ final class EpochLoopTest {
     await(() -> loop.status().failuresInARow() >= 2);
     assertThat(loop.status().lastError()).contains("no server");
     assertThat(pointer().latest().epoch()).isZero();
+  }
+
+  @Test
+  void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
+    append("a");
+    pointer().record(Attempts.of(1).failed("IOException", "no room", 1).began());
+    local.close();
+    open();
+    List<Attempts> seen = new CopyOnWriteArrayList<>();
+    start(candidate -> seen.add(pointer().attempts()));
+    Manifest published = awaitIdle();
+    assertThat(seen.get(0).failures()).isEqualTo(2);
+    assertThat(seen.get(0).cause()).isEqualTo("DistributorStopped");
+    assertThat(pointer().attempts().areFailingAfter(published)).isFalse();
   }
 
   @Test
