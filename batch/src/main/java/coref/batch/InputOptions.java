@@ -1,5 +1,6 @@
 package coref.batch;
 
+import coref.batch.tables.IdCollisions;
 import coref.batch.tables.Mapping;
 import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentions;
@@ -11,12 +12,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
@@ -48,6 +51,15 @@ public final class InputOptions {
   @Option(names = "--number-rows", description = "For a table without ids: uses FILE:LINE.")
   boolean numbered;
 
+  @Option(names = "--id-prefix", description = "For tables whose ids overlap: uses FILE:ID.")
+  boolean prefixed;
+
+  @Option(
+      names = "--shared-ids",
+      description =
+          "An id means the same mention in every table, so rows that differ under it are conflicts.")
+  boolean sharedIds;
+
   @Option(
       names = "--skip-bad-rows",
       description = "Leaves out, and reports, rows that make no mention, such as nameless ones.")
@@ -68,10 +80,35 @@ public final class InputOptions {
   /** An option that would change nothing is a mistake. */
   public void check(List<Path> files) {
     boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
-    if ((mapped || lenient) && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
+    if ((mapped || prefixed || lenient)
+        && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
       throw new BadInputException(
-          "--map, --type, --ignore, --number-rows and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
+          "--map, --type, --ignore, --number-rows, --id-prefix and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
               .formatted(files.get(0)));
+    }
+  }
+
+  /**
+   * Refuses tables that use the same ids for different rows. It reads them all, unless there is
+   * only one; a pipe cannot be read twice, and is left out.
+   */
+  public void requireDistinctIds(List<Path> files) {
+    List<Path> tables =
+        files.stream().filter(f -> formatOf(f).isPresent() && Files.isRegularFile(f)).toList();
+    if (sharedIds || tables.size() < 2) {
+      return;
+    }
+    IdCollisions collisions = new IdCollisions(tables);
+    IntStream.range(0, tables.size())
+        .parallel()
+        .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
+    Optional<String> found = collisions.describe();
+    if (found.isPresent()) {
+      throw new BadInputException(
+          "%s. %s to keep them all, or pass --shared-ids if they are versions of the same mentions"
+              .formatted(
+                  found.get(),
+                  numbered || prefixed ? "Give the files different names" : "Pass --id-prefix"));
     }
   }
 
@@ -82,15 +119,19 @@ public final class InputOptions {
     return (part, parts, consumer) -> {
       ndjson.read(part, parts, consumer);
       for (int i = part; i < tables.size(); i += parts) {
-        try (TableMentions table = open(tables.get(i), notes)) {
-          while (table.next()) {
-            consumer.accept(table.mention());
-          }
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        read(tables.get(i), notes, consumer);
       }
     };
+  }
+
+  private void read(Path file, Consumer<String> notes, Consumer<Mention> consumer) {
+    try (TableMentions table = open(file, notes)) {
+      while (table.next()) {
+        consumer.accept(table.mention());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The kind of table that the file is, or nothing for NDJSON. */
@@ -100,7 +141,7 @@ public final class InputOptions {
 
   /** Opens a table. The notes tell the user how it is read. */
   public TableMentions open(Path file, Consumer<String> notes) throws IOException {
-    Mapping mapping = new Mapping(columns, type, ignored, numbered);
+    Mapping mapping = new Mapping(columns, type, ignored, numbered, prefixed);
     return TableMentions.open(
         file, formatOf(file).orElseThrow(), encoding, mapping, lenient, notes);
   }

@@ -88,6 +88,7 @@ public final class ResolveCommand implements Callable<Integer> {
     }
     Stream.of(out, savedModel, report).forEach(file -> OutputFile.check(file, files));
     input.check(files);
+    input.requireDistinctIds(files);
     PrintWriter err = spec.commandLine().getErr();
     Source source = input.asSource(files, err::println);
     try (Resolver resolver =
@@ -106,7 +107,7 @@ public final class ResolveCommand implements Callable<Integer> {
       err.printf("%d mentions name %d entities%n", resolution.mentions(), resolution.entities());
       if (resolution.conflicts() > 0) {
         err.printf(
-            "%d bodies lost to another with the same id and revision; --report lists them%n",
+            "%d mentions were left out, since a different one has the same id and revision; --report lists them%n",
             resolution.conflicts());
       }
     } catch (OutOfMemoryError e) {

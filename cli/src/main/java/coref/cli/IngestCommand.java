@@ -86,6 +86,7 @@ final class IngestCommand implements Callable<Integer> {
   private void check() throws IOException, InterruptedException {
     try {
       Feed.check(files, asLines(note -> {}));
+      input.requireDistinctIds(files);
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }

@@ -68,6 +68,27 @@ final class ResolveCommandTest {
     assertThat(json.at("/conflicts/0/name").asText()).isEqualTo("Bob Lee");
   }
 
+  @Test
+  void tablesWhoseIdsOverlapAreRefusedUntilTheUserSaysWhatThatMeans() throws IOException {
+    Path crm = Files.writeString(folder.resolve("crm.csv"), "id,name\n0,Ann Lee\n1,Bo Day\n");
+    Path bills = Files.writeString(folder.resolve("bills.csv"), "id,name\n0,Cy Fox\n1,Bo Day\n");
+    Path result = folder.resolve("out.tsv");
+    assertThat(run("resolve", crm, bills, "--type=person", "--out", result)).isEqualTo(2);
+    assertThat(err.toString())
+        .contains("1 rows", "\"0\" in " + crm + " and " + bills, "--id-prefix");
+    assertThat(result).doesNotExist();
+
+    assertThat(run("resolve", crm, bills, "--type=person", "--out", result, "--id-prefix"))
+        .isZero();
+    assertThat(Files.readAllLines(result))
+        .map(line -> line.substring(0, line.indexOf('\t')))
+        .containsExactlyInAnyOrder("crm.csv:0", "crm.csv:1", "bills.csv:0", "bills.csv:1");
+
+    assertThat(run("resolve", crm, bills, "--type=person", "--out", result, "--shared-ids"))
+        .isZero();
+    assertThat(Files.readAllLines(result)).hasSize(2);
+  }
+
   static Stream<Arguments> badInput() {
     return Stream.of(
         Arguments.of("", ":1: the file is empty"),

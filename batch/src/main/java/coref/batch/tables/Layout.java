@@ -125,7 +125,7 @@ final class Layout {
   }
 
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
-  Mention mention(InputTable.Row row, String place) {
+  Mention mention(InputTable.Row row, String file, long number) {
     if (row.cells().size() != header.size()) {
       throw new BadInputException(
           "the row has %d values and the header %d; put a value that holds the separator in quotes"
@@ -134,7 +134,10 @@ final class Layout {
     Map<String, String> values = new HashMap<>();
     sources.forEach((key, columns) -> values.put(key, join(row, columns)));
     values.values().removeIf(String::isEmpty);
-    String id = mapping.numbered() ? place : values.remove("id");
+    String id = mapping.numbered() ? Long.toString(number) : values.remove("id");
+    if (id != null && (mapping.numbered() || mapping.prefixed())) {
+      id = file + ":" + id;
+    }
     Mention.Type type = mapping.type() == null ? type(values.remove("type")) : mapping.type();
     String name = values.remove("name");
     String doc = values.remove("doc");

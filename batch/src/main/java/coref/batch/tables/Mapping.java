@@ -10,6 +10,11 @@ import java.util.Map;
  * @param columns by field or attribute, its column, or several joined by "+"
  * @param type of every row, or null if a column says
  * @param numbered whether a row's id is its place in the file
+ * @param prefixed whether ids get the file's name in front
  */
 public record Mapping(
-    Map<String, String> columns, Mention.Type type, List<String> ignored, boolean numbered) {}
+    Map<String, String> columns,
+    Mention.Type type,
+    List<String> ignored,
+    boolean numbered,
+    boolean prefixed) {}

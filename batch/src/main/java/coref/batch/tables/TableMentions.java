@@ -99,7 +99,7 @@ public final class TableMentions implements Closeable {
   private boolean take(InputTable.Row row) {
     try {
       // By way of JSON, so that a row has to meet just the rules that a line does.
-      line = MentionJson.toBytes(layout.mention(row, file.getFileName() + ":" + number()));
+      line = MentionJson.toBytes(layout.mention(row, String.valueOf(file.getFileName()), number()));
       if (line.length > Lines.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; shorten it, or --ignore a column");
       }

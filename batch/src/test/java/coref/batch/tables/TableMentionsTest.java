@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TableMentionsTest {
-  private static final Mapping BY_NAME = new Mapping(Map.of(), null, List.of(), false);
+  private static final Mapping BY_NAME = new Mapping(Map.of(), null, List.of(), false, false);
   private static final String HEADER = "id,type,name\n";
 
   @TempDir Path folder;
@@ -51,7 +51,7 @@ final class TableMentionsTest {
   void aMappingRenamesJoinsAndIgnores() throws IOException {
     Path file = csv("first,middle,last,town,pay\n\nAnn,,Lee,\"Leeds\nWest\",9\nBo,B,Day,,1");
     Map<String, String> columns = Map.of("name", "first+middle+last", "city", "Town");
-    assertThat(read(file, new Mapping(columns, PERSON, List.of("pay"), true)))
+    assertThat(read(file, new Mapping(columns, PERSON, List.of("pay"), true, false)))
         .containsExactly(
             new Mention("t.csv:3", null, PERSON, "Ann Lee", Map.of("city", "Leeds\nWest"), null),
             new Mention("t.csv:5", null, PERSON, "Bo B Day", Map.of(), null));
@@ -84,7 +84,7 @@ final class TableMentionsTest {
 
   @Test
   void aMappedColumnThatIsMissingIsNamedBesideThoseThatExist() throws IOException {
-    Mapping mapping = new Mapping(Map.of("city", "twon"), null, List.of(), false);
+    Mapping mapping = new Mapping(Map.of("city", "twon"), null, List.of(), false, false);
     assertThatThrownBy(() -> read(csv("id,type,name,town\n"), mapping))
         .hasMessageEndingWith(
             "--map city names the column \"twon\", which is missing."
@@ -120,7 +120,7 @@ final class TableMentionsTest {
         ParquetOutput table = ParquetOutput.ofMentions(out, 1)) {
       mentions.forEach(mention -> table.add(mention, "e"));
     }
-    Mapping mapping = new Mapping(Map.of(), null, List.of("entity"), false);
+    Mapping mapping = new Mapping(Map.of(), null, List.of("entity"), false, false);
     assertThat(read(file, mapping)).isEqualTo(mentions);
 
     Files.writeString(file, HEADER);

@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** Reads a table as {@code coref ingest --skip-bad-rows} does. */
 final class Tables {
-  private static final Mapping BY_NAME = new Mapping(Map.of(), null, List.of(), false);
+  private static final Mapping BY_NAME = new Mapping(Map.of(), null, List.of(), false, false);
 
   private Tables() {}
 
