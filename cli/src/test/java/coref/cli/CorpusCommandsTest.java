@@ -20,6 +20,12 @@ class CorpusCommandsTest {
   private final StringWriter err = new StringWriter();
 
   @Test
+  void evaluateMatchesAnIdThatBeginsLikeAByteOrderMarkOnAnyLine() throws IOException {
+    assertThat(run("evaluate", file("truth", "\uFEFFa 1;b 1"), file("ours", "b x;\uFEFFa x")))
+        .isZero();
+  }
+
+  @Test
   void evaluatePrintsBothMeasures() throws IOException {
     assertThat(run("evaluate", file("truth", "a 1;b 1;c 2"), file("ours", "c x;b x;a x"))).isZero();
     assertThat(out.toString())

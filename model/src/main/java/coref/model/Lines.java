@@ -15,6 +15,7 @@ public final class Lines {
 
   private final InputStream in;
   private final int maxLineBytes;
+  private boolean skipsByteOrderMark = true;
   private byte[] buffer = new byte[1 << 16];
   private int start;
   private int end;
@@ -30,6 +31,12 @@ public final class Lines {
   public Lines(InputStream in, int maxLineBytes) {
     this.in = in;
     this.maxLineBytes = maxLineBytes;
+  }
+
+  /** Keeps a leading U+FEFF. For files that we wrote, where it can only be part of an id. */
+  public Lines keepingByteOrderMark() {
+    skipsByteOrderMark = false;
+    return this;
   }
 
   /**
@@ -69,7 +76,7 @@ public final class Lines {
     if (end > start && buffer[end - 1] == '\r') {
       end--;
     }
-    if (number == 1 && end - start >= 3 && startsWithByteOrderMark()) {
+    if (skipsByteOrderMark && number == 1 && end - start >= 3 && startsWithByteOrderMark()) {
       start += 3;
     }
     return true;

@@ -21,7 +21,7 @@ public record AssignmentFile(Path path) {
       throw new BadInputException(path + ": no such file, or not readable; check the path");
     }
     try (InputStream in = Files.newInputStream(path)) {
-      Lines lines = new Lines(in);
+      Lines lines = new Lines(in).keepingByteOrderMark();
       try {
         while (lines.next()) {
           split(new String(lines.bytes(), UTF_8), consumer);
@@ -39,7 +39,12 @@ public record AssignmentFile(Path path) {
     if (tab <= 0 || tab == line.length() - 1 || line.indexOf('\t', tab + 1) >= 0) {
       throw new BadInputException("expected a mention id, one tab and an entity id");
     }
-    consumer.accept(line.substring(0, tab), line.substring(tab + 1));
+    // Nothing tells a byte order mark from an id that begins with one, so it counts on no line.
+    int start = 0;
+    while (line.charAt(start) == '\uFEFF') {
+      start++;
+    }
+    consumer.accept(line.substring(start, tab), line.substring(tab + 1));
   }
 
   /** Refuses the file at the given occurrence, counted from 1, of the mention with this hash. */

@@ -174,7 +174,7 @@ public record Export(Path folder) {
 
   private static void readLines(Path file, Consumer<Lines> consumer) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      Lines lines = new Lines(in, MAX_LINE_BYTES);
+      Lines lines = new Lines(in, MAX_LINE_BYTES).keepingByteOrderMark();
       try {
         while (lines.next()) {
           consumer.accept(lines);

@@ -86,6 +86,14 @@ final class VerifierTest {
     return slice;
   }
 
+  @Test
+  void anIdThatBeginsLikeAByteOrderMarkIsReadBackFromTheFirstLine() throws IOException {
+    Path file = Files.writeString(folder.resolve("assignments.tsv"), "\uFEFFA1\te1\n");
+    List<String> ids = new ArrayList<>();
+    Export.readAssignments(file, (mention, entity) -> ids.add(mention));
+    assertThat(ids).containsExactly("\uFEFFA1");
+  }
+
   private static void edit(Path file, UnaryOperator<String> edit) throws IOException {
     String before = Files.readString(file);
     assertThat(edit.apply(before)).isNotEqualTo(before);
