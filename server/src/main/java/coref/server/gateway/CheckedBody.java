@@ -16,17 +16,24 @@ record CheckedBody(List<Batch> batches) {
   /** Parsed mentions are several times the size of their lines, so few are held at once. */
   private static final int MENTIONS_HELD = 2000;
 
+  /**
+   * A revision may be this plus the newest epoch's number. The epoch that publishes a mention thus
+   * makes room for a higher revision, whereas the highest under a fixed limit could never be
+   * corrected. Nanosecond timestamps stay below this until the year 2116.
+   */
+  private static final long BASE_MAX_REVISION = 1L << 62;
+
   private record LineError(long line, String detail) {}
 
   /** Throws a {@link Problem} that lists the bad lines, if there is any. */
-  static CheckedBody parse(InputStream body) throws IOException {
+  static CheckedBody parse(InputStream body, long newestEpoch) throws IOException {
     List<Batch> batches = new ArrayList<>();
     List<Mention> mentions = new ArrayList<>();
     List<LineError> errors = new ArrayList<>();
     Lines lines = new Lines(body);
     while (errors.size() < MOST_ERRORS && advance(lines, errors)) {
       try {
-        mentions.add(lines.mention());
+        mentions.add(checkRevision(lines.mention(), BASE_MAX_REVISION + newestEpoch));
       } catch (BadInputException e) {
         errors.add(new LineError(lines.number(), e.getMessage()));
       }
@@ -40,6 +47,15 @@ record CheckedBody(List<Batch> batches) {
     }
     batches.addAll(Batch.of(mentions));
     return new CheckedBody(batches);
+  }
+
+  private static Mention checkRevision(Mention mention, long max) {
+    if (mention.revision() > max) {
+      throw new BadInputException(
+          "\"revision\" is %d, which leaves no room to correct it; expected %d or less"
+              .formatted(mention.revision(), max));
+    }
+    return mention;
   }
 
   private static boolean advance(Lines lines, List<LineError> errors) throws IOException {

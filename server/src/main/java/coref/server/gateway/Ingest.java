@@ -94,11 +94,11 @@ final class Ingest implements AutoCloseable {
         .thenApply(this::acknowledgement);
   }
 
-  private static CheckedBody parse(Uploads.Upload upload, long due) throws IOException {
+  private CheckedBody parse(Uploads.Upload upload, long due) throws IOException {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    return CheckedBody.parse(upload.read());
+    return CheckedBody.parse(upload.read(), epochs.lastSeen().epoch());
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */

@@ -40,6 +40,25 @@ class IngestTest {
   }
 
   @Test
+  void theHighestRevisionThatIsAcceptedCanStillBeCorrected() throws Exception {
+    try (Rig rig = new Rig(folder, Limits.DEFAULT)) {
+      long highest = 1L << 62;
+      problem(rig.post(revision(Long.MAX_VALUE, "Vandal")), 400);
+      problem(rig.post(revision(highest + 1, "Vandal")), 400);
+      rig.resolve(revision(highest, "Vandal"));
+      assertThat(rig.get("/v1/mentions/a").json().at("/mention/name").asText()).isEqualTo("Vandal");
+      rig.resolve(revision(highest + 1, "Ann Lee"));
+      assertThat(rig.get("/v1/mentions/a").json().at("/mention/name").asText())
+          .isEqualTo("Ann Lee");
+    }
+  }
+
+  private static String revision(long revision, String name) {
+    return "{\"id\":\"a\",\"type\":\"person\",\"name\":\"%s\",\"revision\":%d}"
+        .formatted(name, revision);
+  }
+
+  @Test
   void anOversizedBodyIsRefusedWhetherOrNotItSaysItsLength() throws Exception {
     try (Rig rig = new Rig(folder, SMALL)) {
       String large = Rig.mentions(0, 20_000);
