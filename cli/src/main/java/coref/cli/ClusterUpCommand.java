@@ -53,6 +53,9 @@ final class ClusterUpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LocalCluster cluster = new LocalCluster(dir);
     int existing = cluster.nodes().size();
+    if (existing > 0 && options.shards != null) {
+      Ranges.requireSameShards(options.shards, cluster.nodes().get(0).shards(), dir);
+    }
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
     spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
     Listing listing = up(cluster, options.plan(count, port));

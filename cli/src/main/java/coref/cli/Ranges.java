@@ -1,10 +1,21 @@
 package coref.cli;
 
 import coref.model.BadInputException;
+import java.nio.file.Path;
 
 /** Checks the numbers that options take. */
 final class Ranges {
   private Ranges() {}
+
+  /** Refuses a {@code --shards} that would have no effect. */
+  static void requireSameShards(int given, int existing, Path dir) {
+    if (given != existing) {
+      throw new BadInputException(
+          ("--shards is %d, but %s has %d, and keeps that number. Leave the option out, or export"
+                  + " the data and restore it into a new folder.")
+              .formatted(given, dir, existing));
+    }
+  }
 
   static void check(String option, long value, long least, long most) {
     if (value < least || value > most) {

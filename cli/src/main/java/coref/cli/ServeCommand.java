@@ -10,6 +10,7 @@ import coref.server.gateway.Limits;
 import coref.server.gateway.Listener;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
+import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -67,6 +68,11 @@ final class ServeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Listener listener = new Listener(host, port, certificate, key);
     Settings settings = settings();
+    if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
+      try (LocalStorage storage = LocalStorage.open(dir, shards)) {
+        Ranges.requireSameShards(shards, storage.pointer().latest().sharding().shards(), dir);
+      }
+    }
     Optional<String> given = ClientOptions.tokenIfSet();
     Path tokenFile = dir.resolve("token");
     String token = given.isPresent() ? given.get() : tokenIn(tokenFile);

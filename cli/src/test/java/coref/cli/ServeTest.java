@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.Jvm;
+import coref.cluster.node.LocalCluster;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
 import coref.corpus.CorpusPart;
@@ -20,6 +21,7 @@ import coref.model.MentionFiles;
 import coref.model.MentionJson;
 import coref.server.client.CorefClient;
 import coref.server.client.Feed;
+import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -30,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +154,18 @@ class ServeTest {
     assertFails(coref("status"), 1, "refused the token");
     kill();
     assertFails(coref("status", "--retry-for", 0), 1, "cannot be reached");
+  }
+
+  @Test
+  void anExistingFolderRefusesAnotherNumberOfShards() throws IOException {
+    Path data = folder.resolve("data");
+    LocalStorage.open(data, 8).close();
+    assertFails(inProcess("serve", "--dir", data, "--shards", 24), 2, data + " has 8");
+
+    Path cluster = folder.resolve("cluster");
+    new LocalCluster(cluster).plan(new NodeOptions().plan(3, Optional.empty()));
+    assertFails(
+        inProcess("cluster", "up", "--dir", cluster, "--shards", 24), 2, cluster + " has 12");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -54,6 +55,7 @@ final class LatestEpoch implements AutoCloseable {
     }
   }
 
+  private final AtomicBoolean warnedOfShards = new AtomicBoolean();
   private final NodeConfig node;
   private final Duration term;
 
@@ -244,7 +246,12 @@ final class LatestEpoch implements AutoCloseable {
 
   private Manifest parse(long epoch, byte[] outline) {
     try {
-      return Manifest.fromOutline(outline, () -> stacksOf(epoch));
+      Manifest manifest = Manifest.fromOutline(outline, () -> stacksOf(epoch));
+      int shards = manifest.sharding().shards();
+      if (shards != node.shards() && !warnedOfShards.getAndSet(true)) {
+        LOG.warn("This node's --shards is {}, but the cluster keeps its {}", node.shards(), shards);
+      }
+      return manifest;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
