@@ -53,6 +53,16 @@ def unreliable(service: Service, faults: list[str]) -> Iterator[str]:
             proxy.shutdown()
 
 
+def test_column_names_and_keys_mean_the_same_as_for_the_commands(client: Client) -> None:
+    frame = pd.DataFrame({"Id": [7], "Type": ["Person"], "NAME": ["Ottoline Farquhar"], "Birth Date": ["19/04/1971"]})
+    client.ingest(frames.mentions(frame, id_prefix="crm:"), wait=True)
+    assert client.mention("crm:7").mention == Mention(
+        "crm:7", "person", "Ottoline Farquhar", {"birth_date": "19/04/1971"}
+    )
+    assert len(client.search("Ottoline Farquhar", attrs={"DOB": "1971-04-19"})) == 1
+    assert [mention.id for mention in frames.mentions(frame.drop(columns="Id"), number_rows=True)] == ["0"]
+
+
 def test_a_data_frame_goes_in_and_comes_back_with_its_entities(client: Client) -> None:
     frame = pd.DataFrame(
         {

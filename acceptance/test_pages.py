@@ -174,11 +174,11 @@ def test_a_decision_is_made_listed_seen_in_the_changes_and_revoked(
     sign_in(page, service, f"entity?id={client.mention('york0').entity}")
     page.get_by_role("button", name="Compare…").first.click()
     page.get_by_role("button", name="Compare with this").click()
-    expect(page.get_by_text("They are now in one entity.")).to_be_visible()
+    expect(page.get_by_text("These two mentions are in one entity.")).to_be_visible()
     page.get_by_label("Note").fill("mother and daughter")
     page.keyboard.press("Enter")
     page.get_by_role("button", name="Different").click()
-    expect(page.get_by_text("They are now in different entities.")).to_be_visible()
+    expect(page.get_by_text("These two mentions are in different entities.")).to_be_visible()
     assert [(d.kind, d.author) for d in client.decisions(mention="york0")] == [("different", "Ana")]
 
     page.goto(f"{service.url}/#/changes?from={before}&kind=split")
@@ -189,6 +189,23 @@ def test_a_decision_is_made_listed_seen_in_the_changes_and_revoked(
     row.get_by_role("button", name="Revoke").click()
     expect(row).to_contain_text("revokedby Ana")
     eventually(lambda: client.mention("york0").entity == client.mention("york1").entity)
+
+
+def test_same_says_so_when_it_moves_a_mention_and_merges_no_entities(
+    page: Page, service: Service, client: Client
+) -> None:
+    hull = {"DOB": "1950-02-03", "identifier": "QA7718203"}
+    bath = {"birth_date": "1991-11-27", "identifier": "TB3904551"}
+    sides = {"hull": hull, "bath": bath}
+    client.ingest(
+        [Mention(f"{side}{i}", "person", "Leofric Ansty", attrs) for side, attrs in sides.items() for i in range(12)],
+        wait=True,
+    )
+    sign_in(page, service, "compare?a=hull0&b=bath0")
+    expect(page.get_by_role("row", name="Birth date 1950-02-03 1991-11-27")).to_be_visible()
+    page.get_by_role("button", name="Same").click()
+    expect(page.get_by_text("Their entities were not merged.")).to_be_visible()
+    assert client.mention("hull1").entity != client.mention("bath1").entity
 
 
 def test_contradictory_decisions_are_shown_together(page: Page, service: Service, client: Client) -> None:

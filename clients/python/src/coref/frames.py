@@ -1,5 +1,6 @@
 """Data frames in and out. This module needs pandas: install `coref-client[frames]`."""
 
+import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, time
 from typing import Any, cast
@@ -13,16 +14,27 @@ _FIELDS = ("id", "type", "name", "doc", "context", "revision")
 
 
 def mentions(
-    frame: pd.DataFrame, *, type: Type | None = None, columns: Mapping[str, str | Sequence[str]] = {}
+    frame: pd.DataFrame,
+    *,
+    type: Type | None = None,
+    columns: Mapping[str, str | Sequence[str]] = {},
+    id_prefix: str = "",
+    number_rows: bool = False,
 ) -> Iterator[Mention]:
     """A mention for each row, to give to `Client.ingest`.
 
     `columns` says which column holds a field or an attribute, and a list of columns is joined by spaces:
     `{"id": "number", "name": ["first", "last"]}`. The other columns are taken by their own names, so drop
-    those that are no evidence. A missing value counts as absent.
+    those that are no evidence. As for the commands, case and punctuation do not count: `Birth Date` is
+    `birth_date`. A missing value counts as absent.
+
+    With `number_rows`, a row's id is its position, from 0. `id_prefix` goes in front of every id, and
+    keeps apart the rows of frames whose ids overlap.
     """
-    sources = _sources([str(column) for column in frame.columns], columns, typed=type is not None)
-    return (_mention(row, sources, type) for row in frame.itertuples(index=False, name=None))
+    given = ["type"] * (type is not None) + ["id"] * number_rows
+    sources = _sources([str(column) for column in frame.columns], columns, given)
+    rows = enumerate(frame.itertuples(index=False, name=None))
+    return (_mention(row, sources, type, id_prefix, position) for position, row in rows)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:
@@ -38,30 +50,43 @@ def assignments(client: Client, epoch: int | None = None) -> pd.DataFrame:
     return frame
 
 
-def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], typed: bool) -> dict[str, list[int]]:
-    def place(column: str) -> int:
-        if column not in header:
-            raise KeyError(f"There is no column {column!r}. The columns are: {', '.join(header)}")
-        return header.index(column)
+def _snake_case(column: str) -> str:
+    """As AttributeKeys.snakeCase does for the commands, so that a row gives the same mention by either way."""
+    return "_".join("".join(c if unicodedata.category(c)[0] in "LMN" else " " for c in column.lower()).split())
 
-    sources = {key: [place(c) for c in ([v] if isinstance(v, str) else v)] for key, v in columns.items()}
+
+def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], given: list[str]) -> dict[str, list[int]]:
+    """The positions of each field's and attribute's columns. The `given` fields come from arguments instead."""
+    keys = [_snake_case(column) for column in header]
+
+    def place(column: str) -> int:
+        if column in header:
+            return header.index(column)
+        if _snake_case(column) in keys:
+            return keys.index(_snake_case(column))
+        raise KeyError(f"There is no column {column!r}. The columns are: {', '.join(header)}")
+
+    sources = {_snake_case(k): [place(c) for c in ([v] if isinstance(v, str) else v)] for k, v in columns.items()}
     taken = {i for places in sources.values() for i in places}
-    for i, column in enumerate(header):
-        if i not in taken and sources.setdefault(column, [i]) != [i]:
-            raise KeyError(f"{column!r} would come from two columns; drop or rename one")
-    if typed and "type" in sources:
-        raise KeyError("The type is given, and is also a column; drop one")
-    for field in ("id", "name") if typed else ("id", "name", "type"):
-        if field not in sources:
+    for i, key in enumerate(keys):
+        if key and i not in taken and sources.setdefault(key, [i]) != [i]:
+            raise KeyError(f"{key!r} would come from two columns; drop or rename one")
+    for field in ("id", "name", "type"):
+        if field in given and field in sources:
+            raise KeyError(f"The {field} is given by an argument, and is also a column; drop one")
+        if field not in given and field not in sources:
             raise KeyError(f"No column is the {field}; name one in `columns`. The columns are: {', '.join(header)}")
     return sources
 
 
-def _mention(row: tuple[Any, ...], sources: dict[str, list[int]], type: Type | None) -> Mention:
+def _mention(
+    row: tuple[Any, ...], sources: dict[str, list[int]], type: Type | None, id_prefix: str, position: int
+) -> Mention:
     joined = {key: " ".join(filter(None, (_text(row[i]) for i in places))) for key, places in sources.items()}
+    id = joined.get("id", str(position))
     return Mention(
-        id=joined["id"],
-        type=type or cast(Type, joined["type"]),
+        id=id and id_prefix + id,  # A missing id stays empty, so that the service refuses it.
+        type=type or cast(Type, joined["type"].lower()),
         name=joined["name"],
         attrs={key: value for key, value in joined.items() if value and key not in _FIELDS},
         doc=joined.get("doc") or None,

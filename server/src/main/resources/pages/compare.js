@@ -3,8 +3,23 @@
 import { Problem, call, get, mayDecide, path, user } from "./api.js";
 import { decisionTable, decisionsOn, takeEffect } from "./decisions.js";
 import { form, h, text } from "./dom.js";
-import { label } from "./format.js";
-import { attributes, badge, card, code, entityLink, field, heading, inOrder, mentionLink, table } from "./parts.js";
+import { count, label } from "./format.js";
+import {
+  badge,
+  canonicalAttributes,
+  card,
+  code,
+  entityLink,
+  field,
+  heading,
+  inOrder,
+  mentionLink,
+  notice,
+  table,
+} from "./parts.js";
+
+/** The entities that each pair of mentions was in, when this user pressed Same on it. */
+const entitiesBeforeSame = new Map();
 
 export async function compare({ a, b }) {
   if (!a || !b) throw new Problem(400, "A comparison needs two mentions.");
@@ -12,21 +27,38 @@ export async function compare({ a, b }) {
   const decisions = (await decisionsOn(a)).filter(({ mentions }) => mentions.includes(b));
   const together = sides[0].entity === sides[1].entity;
   const content = [
-    heading("Are these the same?", together ? "They are now in one entity." : "They are now in different entities."),
+    heading("Are these the same?", `These two mentions are in ${together ? "one entity" : "different entities"}.`),
+    together && (await unmergedNotice(entitiesBeforeSame.get(JSON.stringify([a, b])))),
     decisions.length > 0 && card("Decided so far", await decisionTable(decisions)),
     h(
       "div",
       { class: "columns comparison" },
       card(null, sideBySide(sides)),
-      card("Your decision", decisionForm([a, b])),
+      card("Your decision", decisionForm(sides)),
     ),
   ];
   return { title: "Compare", epoch: Math.min(sides[0].epoch, sides[1].epoch), content };
 }
 
+/** Same binds two mentions, so it may move just one of them. A retired id leads to its successor. */
+async function unmergedNotice(before) {
+  if (!before) return null;
+  const [first, second] = await Promise.all(before.map((id) => get(path`entities/${id}`, { limit: 1 })));
+  if (first.id === second.id) return null;
+  const described = ({ id, name, size }) => [entityLink(id, name), ` (${count(size, "mention")})`];
+  return notice(
+    "warning",
+    "Their entities were not merged. ",
+    described(first),
+    " and ",
+    described(second),
+    " are still separate: the evidence keeps other mentions apart.",
+  );
+}
+
 function sideBySide(sides) {
   const mentions = sides.map(({ mention }) => mention);
-  const attrs = mentions.map(attributes);
+  const attrs = mentions.map(canonicalAttributes);
   const keys = inOrder(attrs.flatMap((map) => [...map.keys()]));
   const inBoth = (key) => Number(attrs.every((map) => map.has(key)));
   keys.sort((a, b) => inBoth(b) - inBoth(a));
@@ -63,11 +95,14 @@ function agreement(values) {
   return first === second ? badge("good", "equal") : badge("warning", "differs");
 }
 
-function decisionForm(mentions) {
+function decisionForm(sides) {
   if (!mayDecide())
     return h("p", { class: "muted" }, "Your token may only read. To decide, sign in with a write token.");
   const outcome = h("div");
+  const mentions = sides.map(({ mention }) => mention.id);
+  const entities = sides.map(({ entity }) => entity);
   function submitted({ kind, note }) {
+    if (kind === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
     const body = { kind, mentions, author: user().name, note: note.trim() || undefined };
     takeEffect(
       () => call("POST", "decisions", { body }),
@@ -86,7 +121,7 @@ function decisionForm(mentions) {
     h(
       "p",
       { class: "muted small" },
-      "It holds in every later snapshot, until it is revoked. Whether other mentions follow these two is up to the evidence.",
+      "It binds these two mentions, not their entities, in every later snapshot until it is revoked. Whether other mentions follow is up to the evidence.",
     ),
     outcome,
   );

@@ -5,7 +5,7 @@ import { download } from "./csv.js";
 import { address, fill, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, label, number, tally } from "./format.js";
-import { attributes, card, code, heading, inOrder, notice, pager } from "./parts.js";
+import { canonicalAttributes, card, code, heading, inOrder, notice, pager } from "./parts.js";
 import { compareButton } from "./selection.js";
 
 const PAGE = 25;
@@ -52,7 +52,7 @@ async function sampleOf(page) {
 }
 
 function profile(mentions, size) {
-  const attrs = mentions.map(attributes);
+  const attrs = mentions.map(canonicalAttributes);
   const keys = inOrder(attrs.flatMap((map) => [...map.keys()]));
   const valuesOf = (key) => attrs.filter((map) => map.has(key)).map((map) => map.get(key));
   return card(

@@ -2,6 +2,7 @@
 
 import { address, h, text } from "./dom.js";
 import { label, number } from "./format.js";
+import synonyms from "./synonyms.js";
 
 /** The attributes that the model knows, those that tell most first. Others follow them. */
 export const KNOWN_KEYS = [
@@ -18,6 +19,17 @@ export function inOrder(keys) {
 /** Of a mention or an entity. A Map, since a key may be "constructor". */
 export function attributes({ attrs = {} }) {
   return new Map(inOrder(Object.keys(attrs)).map((key) => [key, attrs[key]]));
+}
+
+/** The same under canonical keys, to compare mentions: one's "DOB" is another's "birth_date". */
+export function canonicalAttributes(holder) {
+  const canonical = new Map();
+  for (const [sent, value] of attributes(holder)) {
+    const words = sent.toLowerCase().match(/[\p{L}\p{M}\p{N}]+/gu) ?? [sent];
+    const key = Object.hasOwn(synonyms, words.join("")) ? synonyms[words.join("")] : words.join("_");
+    canonical.set(key, canonical.has(key) ? `${canonical.get(key)}; ${value}` : value);
+  }
+  return canonical;
 }
 
 export function attributeList(holder) {

@@ -3,6 +3,7 @@ package coref.model.features;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -25,6 +26,11 @@ public final class AttributeKeys {
   }
 
   private AttributeKeys() {}
+
+  /** From each spelling of a well-known key, in lower case, to that key. For other clients. */
+  public static Map<String, String> wellKnown() {
+    return new TreeMap<>(WELL_KNOWN);
+  }
 
   /** "Birth Date", "DOB" and "dateOfBirth" all give birth_date; "Share-Class" gives share_class. */
   public static String canonical(String key) {

@@ -1,7 +1,9 @@
 package coref.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.model.features.AttributeKeys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -36,15 +38,22 @@ final class Pages {
 
   Pages() throws IOException {
     for (String name : FILES) {
-      String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
       try (InputStream file = Pages.class.getResourceAsStream("/pages/" + name)) {
-        replies.put(
-            name,
-            Reply.of(type, file.readAllBytes())
-                .withHeader("Content-Security-Policy", POLICY)
-                .withHeader("X-Content-Type-Options", "nosniff"));
+        add(name, file.readAllBytes());
       }
     }
+    // Generated, so that the pages and the model have one list of synonyms.
+    String synonyms = new String(Json.bytes(AttributeKeys.wellKnown()), UTF_8);
+    add("synonyms.js", ("export default " + synonyms + ";\n").getBytes(UTF_8));
+  }
+
+  private void add(String name, byte[] contents) {
+    String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
+    replies.put(
+        name,
+        Reply.of(type, contents)
+            .withHeader("Content-Security-Policy", POLICY)
+            .withHeader("X-Content-Type-Options", "nosniff"));
   }
 
   CompletableFuture<Reply> start(Request request) {
