@@ -15,7 +15,7 @@ public final class Model {
   private static final int MAGIC = 0x4c444d43;
 
   /** Raise it whenever the bytes, the features or the factors change. */
-  private static final int FORMAT = 13;
+  private static final int FORMAT = 14;
 
   /** More rounds change little, and let relatives pass for noise. */
   private static final int ROUNDS = 4;
@@ -32,9 +32,15 @@ public final class Model {
   private final long corpusSize;
   private final Weights persons;
   private final Weights companies;
+  private final CommonValues common;
   private volatile String version;
 
   private Model(long corpusSize, Weights persons, Weights companies) {
+    this(corpusSize, persons, companies, CommonValues.NONE);
+  }
+
+  private Model(long corpusSize, Weights persons, Weights companies, CommonValues common) {
+    this.common = common;
     this.corpusSize = corpusSize;
     this.persons = persons;
     this.companies = companies;
@@ -64,15 +70,30 @@ public final class Model {
     List<Summary> mentions =
         fit.observations().stream()
             .map(Observation::features)
-            .map(features -> Summary.of(features, weights))
+            .map(features -> Summary.of(features, weights, common))
             .toList();
     return mentions.isEmpty() ? new int[0] : search.partition(this, mentions);
   }
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
-    return Summary.of(
-        Features.of(mention), mention.type() == Mention.Type.PERSON ? persons : companies);
+    return Summary.of(Features.of(mention), weights(mention.type()), common);
+  }
+
+  Weights weights(Mention.Type type) {
+    return type == Mention.Type.PERSON ? persons : companies;
+  }
+
+  public CommonValues commonValues() {
+    return common;
+  }
+
+  /**
+   * The same weights, and these common values too. Stored summaries stay valid under it, but for
+   * those of mentions for which the list {@linkplain CommonValues#differsFor differs}.
+   */
+  public Model with(CommonValues more) {
+    return new Model(corpusSize, persons, companies, common.with(more));
   }
 
   /** A summary of no mentions, to add others to. */
@@ -98,11 +119,15 @@ public final class Model {
     return corpusSize;
   }
 
-  /** A magic number, the format, the corpus's size, each type's weights, and a checksum. */
+  /**
+   * A magic number, the format, the corpus's size, each type's weights, the common values, and a
+   * checksum.
+   */
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().fixed32(MAGIC).fixed32(FORMAT).varint(corpusSize);
     persons.writeTo(out);
     companies.writeTo(out);
+    common.writeTo(out);
     return out.fixed64(Hashes.of(out.toBytes())).toBytes();
   }
 
@@ -123,7 +148,8 @@ public final class Model {
       throw new BadInputException("the model is damaged: its checksum is wrong; copy it again");
     }
     try {
-      return new Model(in.varint(), Weights.read(in, true), Weights.read(in, false));
+      return new Model(
+          in.varint(), Weights.read(in, true), Weights.read(in, false), CommonValues.read(in));
     } catch (IndexOutOfBoundsException e) {
       throw new BadInputException("the model was not written by coref; fit it again");
     }

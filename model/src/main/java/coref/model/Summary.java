@@ -54,14 +54,21 @@ public final class Summary {
     this.circumstances = circumstances;
   }
 
-  static Summary of(Features features, Weights weights) {
-    Value name = TraitValues.of(Trait.NAME, features, weights);
+  static Summary of(Features features, Weights weights, CommonValues common) {
+    Value name =
+        common.limit(
+            TraitValues.of(Trait.NAME, features, weights),
+            features,
+            weights.person(),
+            weights.unique());
     Summary summary =
         new Summary(
             weights, 1, FieldValues.of(features.fields(), weights.ambiguity(name), weights));
     for (Trait trait : Trait.ALL) {
       Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
-      if (value != null) {
+      boolean ignored =
+          trait == Trait.IDENTIFIER && common.ignoresIdentifier(features, weights.person());
+      if (value != null && !ignored) {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
     }

@@ -50,6 +50,7 @@ public final class Tied {
       return NONE;
     }
     tally.add(Decisions.RELEASED, 1);
-    return replace(shard, handle, NONE);
+    replace(shard, handle, NONE);
+    return before(shard, handle);
   }
 }

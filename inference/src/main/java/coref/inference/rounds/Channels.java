@@ -15,6 +15,7 @@ final class Channels {
   static final int PAGE_REMOVALS = 10;
   static final int PAGE_MOVES = 11;
   static final int REVIVALS = 12;
+  static final int USES = 13;
   static final int LIFTED = 22;
   static final int ESCORTS = 23;
 

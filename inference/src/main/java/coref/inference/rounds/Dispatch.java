@@ -11,7 +11,9 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.model.CommonValues;
 import coref.model.Hashes;
+import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -28,40 +30,78 @@ import java.util.List;
  *
  * <p>If very many mentions of one entity are revised, only a group of them goes to its home, which
  * keeps the id alive. The others start afresh like new ones, and find it again by their edges.
+ *
+ * <p>After the model's {@link CommonValues} have changed, each old mention that holds one of them
+ * is treated as revised. Finding those takes a scan of all mentions.
+ *
+ * @param storedUnder the address of the model under which the entities were stored
  */
-record Dispatch(Context context) implements Stage {
+record Dispatch(Context context, String storedUnder) implements Stage {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
   private static final int GROUP = 4096;
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
+    Model former = context.models().load(storedUnder);
     Lookup lookup = new Lookup(shard, context.tables());
-    List<Arrival> arrivals = new ArrayList<>();
-    Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
-    long mostRevised = Math.max(4, GROUP / shard.sharding().shards());
+    Departures departures = new Departures(lookup, shard, mail, tally);
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
           Change change = Change.fromRow(row);
           Summary summary = model.summarize(lookup.mention(handle));
           if (change.before() == null) {
-            arrivals.add(Arrival.of(handle, summary));
+            departures.arrivals.add(Arrival.of(handle, summary));
           } else {
-            Assignment now = lookup.assignment(handle);
-            long[] ties = Tied.release(shard, handle, tally);
-            Revision.withdraw(now, handle, model.summarize(change.replaced()).tie(ties), mail);
-            if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < mostRevised) {
-              Revision.place(now.entity(), handle, summary, mail);
-            } else {
-              arrivals.add(Arrival.of(handle, summary));
-            }
+            departures.revise(handle, former.summarize(change.replaced()), summary);
           }
           return true;
         });
-    long[] homes = homes(arrivals, shard.sharding());
+    if (!storedUnder.equals(context.modelAddress())) {
+      shard.scan(
+          Tables.MENTIONS,
+          (handle, row) -> {
+            if (shard.get(Tables.CHANGES, handle) == null) {
+              Mention mention = Lookup.mentionOf(row);
+              if (model.commonValues().differsFor(mention, former.commonValues())) {
+                departures.revise(handle, former.summarize(mention), model.summarize(mention));
+              }
+            }
+            return true;
+          });
+    }
+    long[] homes = homes(departures.arrivals, shard.sharding());
     for (int i = 0; i < homes.length; i++) {
-      arrivals.get(i).send(homes[i], mail);
+      departures.arrivals.get(i).send(homes[i], mail);
+    }
+  }
+
+  /** One shard's mentions on their way to be sampled. */
+  private static final class Departures {
+    final List<Arrival> arrivals = new ArrayList<>();
+    private final Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
+    private final Lookup lookup;
+    private final Shard shard;
+    private final Mail mail;
+    private final Tally tally;
+
+    Departures(Lookup lookup, Shard shard, Mail mail, Tally tally) {
+      this.lookup = lookup;
+      this.shard = shard;
+      this.mail = mail;
+      this.tally = tally;
+    }
+
+    void revise(long handle, Summary stored, Summary summary) {
+      Assignment now = lookup.assignment(handle);
+      Revision.withdraw(now, handle, stored.tie(Tied.release(shard, handle, tally)), mail);
+      long most = Math.max(4, GROUP / shard.sharding().shards());
+      if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < most) {
+        Revision.place(now.entity(), handle, summary, mail);
+      } else {
+        arrivals.add(Arrival.of(handle, summary));
+      }
     }
   }
 

@@ -2,9 +2,11 @@ package coref.inference.rounds;
 
 import coref.inference.decisions.Decisions;
 import coref.inference.rounds.Context.Mode;
+import coref.inference.rounds.CountBearers.Watch;
 import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Pipeline;
 import coref.inference.stage.Stage;
@@ -38,17 +40,24 @@ public final class Distributor {
    * @throws OverflowException if the source has to be taken in shares
    */
   public Outcome advance(Pipeline workers, Resolution previous, Source source, boolean refit) {
-    Tally totals = new Read(source, settings.mostBytes()).runOn(workers);
+    Fitted known = previous.model();
+    Watch watch = given != null ? null : new Watch(models, known == null ? null : known.address());
+    Tally totals = new Read(source, settings.mostBytes(), watch).runOn(workers);
     long epoch = previous.epoch() + 1;
     State state =
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
-    Stage admit = new Admit(previous.generation(), settings.mostBytes());
-    // If the model is sure to stay, mentions are summarized in the task that admits them.
-    boolean stays =
-        previous.model() != null
-            && !Refitting.isCheap(previous, previous.mentions() + totals.get(Read.READ));
-    totals.add(
-        Admit.runOn(workers, stays ? admit.then(new Dispatch(context(epoch, state))) : admit));
+    long atMost = previous.mentions() + totals.get(Read.READ);
+    double growth = known == null ? 1 : Math.max(1, (double) atMost / known.madeFor());
+    Stage admit =
+        new Admit(previous.generation(), settings.mostBytes())
+            .then(new CountBearers(atMost, growth));
+    // If no fit is near, mentions are summarized in the task that admits them.
+    boolean stays = known != null && !Refitting.isCheap(previous, atMost);
+    Tally admitted =
+        Admit.runOn(
+            workers,
+            stays ? admit.then(new Dispatch(context(epoch, state), known.address())) : admit);
+    admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
     if (mentions == 0) {
       return new Outcome(previous, totals, List.of());
@@ -59,8 +68,15 @@ public final class Distributor {
           given == null
               ? refitting.beforeSearch(workers, previous, state, size, refit, source.beginsLoad())
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
-      totals.add(workers.run(new Dispatch(context(epoch, state))));
     }
+    Fitted storedUnder = state.model();
+    state = refitting.amend(state, CountBearers.reported(admitted));
+    if (!stays || !state.model().equals(storedUnder)) {
+      // It drops the messages of an earlier Dispatch. With no entities, none is stored otherwise.
+      String former = (known == null ? state.model() : storedUnder).address();
+      totals.add(workers.run(new Dispatch(context(epoch, state), former)));
+    }
+    boolean refitted = !storedUnder.equals(known);
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
     List<Tally> rounds =
         Rounds.search(
@@ -72,7 +88,7 @@ public final class Distributor {
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());
     if (given == null) {
-      state = refitting.afterSearch(workers, previous, state, size, refit);
+      state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
     }
 
     long restless = totals.get(Counts.RESTLESS);

@@ -15,8 +15,10 @@ import java.util.Arrays;
 /**
  * Sends each mention of the source to the shard of its id. Distinct ids spread evenly, so a shard
  * that is sent far more than its share is noticed here, before it has to fetch it all.
+ *
+ * @param watch what {@link CountBearers} is told, or null for nothing
  */
-record Read(Source source, long mostBytes) implements Stage {
+record Read(Source source, long mostBytes, CountBearers.Watch watch) implements Stage {
   /** About what a ruling may bring to one shard: two mentions and their entities. */
   private static final long RULING_BYTES = 8 << 10;
 
@@ -46,6 +48,7 @@ record Read(Source source, long mostBytes) implements Stage {
     ByteWriter body = new ByteWriter();
     long[] bytesTo = new long[sharding.shards()];
     long[] read = {0};
+    CountBearers.Sender uses = watch == null ? null : watch.sender();
     source.read(
         shard.index(),
         sharding.shards(),
@@ -55,8 +58,14 @@ record Read(Source source, long mostBytes) implements Stage {
           mail.post(Channels.MENTIONS, key).bytes(body);
           bytesTo[sharding.shardOf(key)] += body.size();
           read[0]++;
+          if (uses != null) {
+            uses.offer(key, mention);
+          }
         },
         ruling -> Submit.keep(ruling, shard, tally));
+    if (uses != null) {
+      uses.send(mail);
+    }
     tally.add(READ, read[0]);
     long fair = (Arrays.stream(bytesTo).sum() + mostBytes / 2) / sharding.shards();
     for (int to = 0; to < bytesTo.length; to++) {

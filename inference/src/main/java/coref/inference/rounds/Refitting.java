@@ -6,8 +6,10 @@ import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Workers;
+import coref.model.CommonValues;
 import coref.model.Model;
 import coref.model.Sample;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -129,9 +131,38 @@ final class Refitting {
       return state;
     }
     giveUp(workers, state);
-    Fitted model = save(Fitting.fit(survey(workers, loading)), size);
+    CommonValues common = models.load(state.model.address()).commonValues();
+    Fitted model = save(Fitting.fit(survey(workers, loading)).with(common), size);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
+  }
+
+  /**
+   * Adds values that have turned common to the model in use. A model that has just taken over also
+   * gets those that its predecessor was given while the corpus was being rescored.
+   */
+  State amend(State state, Map<Long, Long> reported) {
+    Fitted predecessor = state.is(Phase.REVIEWING) ? state.refit.model() : null;
+    if (reported.isEmpty() && predecessor == null) {
+      return state;
+    }
+    Fitted old = state.model;
+    Model model = models.load(old.address()).with(CommonValues.NONE.with(reported));
+    Refit refit = state.refit;
+    if (predecessor != null) {
+      model = model.with(models.load(predecessor.address()).commonValues());
+      refit = new Refit(Phase.REVIEWING, null, refit.slice(), 0);
+    }
+    Fitted amended =
+        model.version().equals(old.version())
+            ? old
+            : new Fitted(
+                model.version(),
+                models.save(model),
+                old.corpusSize(),
+                old.companies(),
+                old.madeFor());
+    return new State(amended, state.generation, state.score, refit);
   }
 
   /** Runs after the search: takes a refit one step on, and begins one if it is due. */
@@ -141,9 +172,8 @@ final class Refitting {
       Slice next = review(state).next();
       state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
     }
-    boolean justFitted = !state.model.equals(previous.model());
     long added = size.mentions - previous.mentions();
-    if (requested && !justFitted && !state.is(Phase.RESCORING)) {
+    if (requested && !state.is(Phase.RESCORING)) {
       state = state.with(FITTING);
     } else if (size.hasGrown(GROWTH_WHILE_BUSY, state.model)
         && !state.is(Phase.RESCORING)
@@ -252,6 +282,7 @@ final class Refitting {
     }
     workers.run(new Discard(state.generation));
     Slice first = new Slice(0, refit.slice().of());
-    return new State(refit.model(), other, score, new Refit(Phase.REVIEWING, null, first, 0));
+    return new State(
+        refit.model(), other, score, new Refit(Phase.REVIEWING, state.model, first, 0));
   }
 }

@@ -23,7 +23,7 @@ public record Trial(Model model, double regret) {
   private static final double BEARABLE = 0.03;
 
   public static Trial of(Model old, Sample sample) {
-    Model model = Fitting.fit(sample);
+    Model model = Fitting.fit(sample).with(old.commonValues());
     return new Trial(
         model,
         Arrays.stream(Mention.Type.values())

@@ -49,7 +49,7 @@ public record Resolution(
   /**
    * How far a refit has come.
    *
-   * @param model the new model, while rescoring
+   * @param model the new model, while rescoring; the old one, until the review has begun
    * @param slice the next to rescore or to review; while due, the quiet epochs so far
    * @param score of what has been rescored
    */

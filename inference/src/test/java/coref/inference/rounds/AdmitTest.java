@@ -24,7 +24,7 @@ final class AdmitTest {
       bodies.add(body("C", i));
     }
     try (LocalWorkers workers = new LocalWorkers(1, 1)) {
-      workers.run(new Read(People.source(bodies), Integer.MAX_VALUE));
+      workers.run(new Read(People.source(bodies), Integer.MAX_VALUE, null));
       Tally tally =
           workers.run(
               (shard, mail, sums) ->

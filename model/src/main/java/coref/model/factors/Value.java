@@ -50,6 +50,17 @@ public final class Value implements Comparable<Value> {
     return (double) weight / PER_NAT;
   }
 
+  /** The same words, with their weights scaled down so that the whole weighs no more than this. */
+  public Value atMost(double nats) {
+    int most = Math.max(1, units(nats));
+    if (weight <= most) {
+      return this;
+    }
+    Wording heavy = wording();
+    int[] lighter = Arrays.stream(heavy.weights).map(units -> units * most / weight).toArray();
+    return of(new Wording(heavy.words, lighter, most, heavy.complete));
+  }
+
   Wording wording() {
     if (wording == null) {
       wording = Wording.unpack(packed);

@@ -57,6 +57,12 @@ public record Weights(
     return (double) strangers / Model.NAT;
   }
 
+  /** Whether two identifiers mean two entities, as they do not where each filing has its own. */
+  public boolean identifiersAreSteady() {
+    return noise.get(Trait.IDENTIFIER.ordinal()).first()[Relation.CONFLICT.ordinal()]
+        > strangers / 2;
+  }
+
   /** A key that the fit never saw is evidence, but never enough by itself. */
   FieldWeights field(String key) {
     FieldWeights field = fields.get(key);

@@ -1,0 +1,149 @@
+package coref.inference.rounds;
+
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Table;
+import coref.inference.stage.Tally;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.ValueUse;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the names and identifiers that far more entities have than the model believes, before the
+ * mentions that show it are resolved. {@link Read} sends a sample of their uses to each value's
+ * shard, where this stage adds them to those of earlier epochs. It needs no exchange of its own.
+ *
+ * @param mentions the size of the corpus
+ * @param growth that size over the one that the model was made for, or 1 if that is more
+ */
+record CountBearers(long mentions, double growth) implements Stage {
+  /** Value to its {@link BearerSample}. No score depends on it, so it may be lost or cleared. */
+  private static final Table SAMPLES = new Table(14, "bearers", Table.Kind.PACKED);
+
+  /** One mention in so many is looked at. A value is found at about 64 mentions. */
+  private static final int ONE_IN = 4;
+
+  /** A name is reported if it has this many times more mentions than it should have bearers. */
+  private static final int SURPRISE = 64;
+
+  /**
+   * And if it is on this share of the mentions. A vast corpus has lesser surprises every day, and
+   * each report costs a scan of all mentions.
+   */
+  private static final double MIN_NAME_SHARE = 1e-6;
+
+  /** For each shard and epoch. The others are reported when they are next used. */
+  private static final int MAX_REPORTED = 256;
+
+  /** What one shard has read of a value. */
+  private record Uses(long expected, BearerSample sample) {
+    static Uses read(ByteReader in) {
+      Uses uses = new Uses(in.varint(), new BearerSample());
+      uses.sample.addAll(in.bytes());
+      return uses;
+    }
+  }
+
+  /** Names the model whose beliefs are checked. Its address is null before the first fit. */
+  record Watch(Models models, String address) implements Serializable {
+    Sender sender() {
+      return new Sender(address == null ? null : models.load(address));
+    }
+  }
+
+  /** Collects the uses in one shard's share of the source, so that each value is sent once. */
+  static final class Sender {
+    private final Model model;
+    private final Long2ObjectMap<Uses> byValue = new Long2ObjectLinkedOpenHashMap<>();
+
+    private Sender(Model model) {
+      this.model = model;
+    }
+
+    /** The key is that of the mention's id. */
+    void offer(long key, Mention mention) {
+      long hash = Hashes.of(key, ONE_IN);
+      if (hash % ONE_IN == 0) {
+        for (ValueUse use : usesOf(mention)) {
+          byValue
+              .computeIfAbsent(use.value(), absent -> new Uses(use.expected(), new BearerSample()))
+              .sample
+              .add(hash, use.bearer());
+        }
+      }
+    }
+
+    /** A body that the model cannot read must still be stored. It fails when it is summarized. */
+    private List<ValueUse> usesOf(Mention mention) {
+      try {
+        return ValueUse.of(mention, model);
+      } catch (RuntimeException unreadable) {
+        return List.of();
+      }
+    }
+
+    void send(Mail mail) {
+      byValue.forEach(
+          (value, uses) ->
+              mail.post(Channels.USES, value).varint(uses.expected).bytes(uses.sample.toBytes()));
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    List<long[]> common = new ArrayList<>();
+    mail.byKey(
+        Channels.USES,
+        Uses::read,
+        (value, sent) -> {
+          BearerSample sample = update(value, sent, shard);
+          long expected = sent.stream().mapToLong(Uses::expected).max().orElseThrow();
+          double uses = sample.mentions() * ONE_IN;
+          double least = Math.max(SURPRISE * expected * growth, MIN_NAME_SHARE * mentions);
+          if (sample.isShared() && (expected == 0 || uses >= least)) {
+            common.add(new long[] {value, (long) Math.ceil(uses / growth)});
+          }
+        });
+    common.stream()
+        .sorted(Comparator.comparingLong(found -> -found[1]))
+        .limit(MAX_REPORTED)
+        .forEach(found -> tally.note(new ByteWriter().longs(found).toBytes()));
+  }
+
+  private static BearerSample update(long value, List<Uses> sent, Shard shard) {
+    BearerSample sample = new BearerSample();
+    byte[] stored = shard.get(SAMPLES, value);
+    if (stored != null) {
+      sample.addAll(stored);
+    }
+    sent.forEach(uses -> sample.addAll(uses.sample.toBytes()));
+    byte[] row = sample.toBytes();
+    if (!Arrays.equals(row, stored)) {
+      shard.put(SAMPLES, value, row);
+    }
+    return sample;
+  }
+
+  /** The values that the stage reported, each with a high estimate of its bearers. */
+  static Map<Long, Long> reported(Tally tally) {
+    Map<Long, Long> bearers = new HashMap<>();
+    for (byte[] note : tally.notes()) {
+      long[] found = new ByteReader(note).longs();
+      bearers.put(found[0], found[1]);
+    }
+    return bearers;
+  }
+}

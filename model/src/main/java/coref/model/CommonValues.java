@@ -1,0 +1,103 @@
+package coref.model;
+
+import coref.model.factors.Value;
+import coref.model.features.Features;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Comparator;
+import java.util.Map;
+
+/**
+ * The names and identifiers that far more entities have than the fit knew, such as a source's
+ * placeholders, each with an estimate of how many. Such an identifier is ignored, and such a name
+ * weighs no more than its count allows. Immutable.
+ */
+public final class CommonValues {
+  public static final CommonValues NONE = new CommonValues(new Long2LongOpenHashMap());
+
+  /** Keeps the model bounded. A full list takes no new values. */
+  private static final int MAX_VALUES = 100_000;
+
+  private final Long2LongMap bearers;
+
+  private CommonValues(Long2LongMap bearers) {
+    this.bearers = bearers;
+  }
+
+  /** The hash under which a mention's name is listed. */
+  static long nameOf(Features features, boolean person) {
+    long words = 0;
+    for (String word : features.name().words()) {
+      words += Hashes.of(word);
+    }
+    return hash(person ? 0 : 1, words);
+  }
+
+  /** The hash under which an identifier is listed. */
+  static long identifierOf(Features features, boolean person) {
+    return hash(person ? 2 : 3, Hashes.of(features.identifier()));
+  }
+
+  private static long hash(int kind, long text) {
+    return Hashes.of(kind, text) & Long.MAX_VALUE;
+  }
+
+  /** These values and some more, each with the higher of its counts. */
+  public CommonValues with(Map<Long, Long> more) {
+    Long2LongMap all = new Long2LongOpenHashMap(bearers);
+    more.entrySet().stream()
+        .sorted(
+            Map.Entry.<Long, Long>comparingByValue(Comparator.reverseOrder())
+                .thenComparing(Map.Entry.comparingByKey()))
+        .filter(value -> all.size() < MAX_VALUES || all.containsKey((long) value.getKey()))
+        .forEachOrdered(value -> all.mergeLong(value.getKey(), value.getValue(), Math::max));
+    return all.equals(bearers) ? this : new CommonValues(all);
+  }
+
+  public CommonValues with(CommonValues other) {
+    return with(other.bearers);
+  }
+
+  public int size() {
+    return bearers.size();
+  }
+
+  /** Whether the mention is weighed differently under the other list. */
+  public boolean differsFor(Mention mention, CommonValues other) {
+    Features features = Features.of(mention);
+    boolean person = mention.type() == Mention.Type.PERSON;
+    long name = nameOf(features, person);
+    return bearers.get(name) != other.bearers.get(name)
+        || ignoresIdentifier(features, person) != other.ignoresIdentifier(features, person);
+  }
+
+  boolean ignoresIdentifier(Features features, boolean person) {
+    return features.identifier() != null
+        && !bearers.isEmpty()
+        && bearers.containsKey(identifierOf(features, person));
+  }
+
+  /**
+   * The mention's name, made lighter if it is listed.
+   *
+   * @param unique in nats: the weight of a value that one entity alone has
+   */
+  Value limit(Value name, Features features, boolean person, double unique) {
+    long count = bearers.isEmpty() ? 0 : bearers.get(nameOf(features, person));
+    return count == 0 ? name : name.atMost(unique - StrictMath.log((double) count));
+  }
+
+  /** How many; then each hash and its count, by ascending hash. */
+  void writeTo(ByteWriter out) {
+    out.varint(bearers.size());
+    bearers.keySet().longStream().sorted().forEach(v -> out.fixed64(v).varint(bearers.get(v)));
+  }
+
+  static CommonValues read(ByteReader in) {
+    Long2LongMap bearers = new Long2LongOpenHashMap();
+    for (int left = in.items(); left > 0; left--) {
+      bearers.put(in.fixed64(), in.varint());
+    }
+    return new CommonValues(bearers);
+  }
+}
