@@ -52,6 +52,9 @@ final class StatusCommand implements Callable<Integer> {
     String failure = FailureWatch.describe(status.path("epochs"));
     out.println(
         failure == null ? describe(snapshot) : describe(snapshot, "OUT OF DATE") + "\n" + failure);
+    if (status.path("upgrading").asBoolean()) {
+      row(out, "upgrading", "from format " + status.path("format").asText() + "; queries wait");
+    }
     row(out, "published", snapshot.path("published_at").asText());
     row(out, "score", snapshot.path("score").asText());
     String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";

@@ -106,10 +106,20 @@ public final class Model {
     return Summary.read(in, persons, companies, null);
   }
 
+  /** The format of the models that this build fits and reads. */
+  public static int format() {
+    return FORMAT;
+  }
+
+  /** The {@link #version} of a model of any format. */
+  public static String versionOf(byte[] bytes) {
+    return Long.toHexString(Hashes.of(bytes));
+  }
+
   /** A short name that changes whenever the bytes do. */
   public String version() {
     if (version == null) {
-      version = Long.toHexString(Hashes.of(toBytes()));
+      version = versionOf(toBytes());
     }
     return version;
   }

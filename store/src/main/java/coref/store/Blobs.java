@@ -1,6 +1,7 @@
 package coref.store;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,19 @@ public interface Blobs {
 
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;
+
+  /** The whole of a blob that fits in memory. */
+  default byte[] read(long id) throws IOException {
+    Path folder = Files.createTempDirectory("coref-blob");
+    Path file = folder.resolve("blob");
+    try {
+      fetch(id, file);
+      return Files.readAllBytes(file);
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(folder);
+    }
+  }
 
   List<Listed> list() throws IOException;
 

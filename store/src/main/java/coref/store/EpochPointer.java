@@ -20,7 +20,8 @@ public interface EpochPointer {
   long oldest() throws IOException;
 
   /**
-   * Publishes the snapshot, if the newest is still the one before it and the caller still leads.
+   * Publishes the snapshot, if the newest is still its {@link Manifest#previousEpoch} and the
+   * caller still leads. If it passes over numbers, the snapshots before it are retired.
    *
    * @throws DeposedException if it was certainly not published
    * @throws IOException if the outcome is unknown: nothing may be cleaned up

@@ -9,7 +9,10 @@ import java.util.List;
  * deleted as whole files, and clearing out one family never rewrites another.
  */
 public enum Family {
-  /** What a snapshot says: mentions and their assignment. An export reads nothing else. */
+  /**
+   * What cannot be made again: mentions, their entity ids, decisions, and the history of changes.
+   * The other families are derived from it, and an export reads nothing else.
+   */
   RECORD,
   /** The summaries and the key index under one model. A refit fills the other generation. */
   GENERATION_0,
@@ -17,12 +20,15 @@ public enum Family {
   /** What finds and describes entities for analysts. */
   DIRECTORY;
 
+  /** The id of the one table that the directory writes and that belongs to the record. */
+  public static final int HISTORY_TABLE = 40;
+
   private static final int FIRST_OF_DIRECTORY = 32;
   private static final List<Family> ALL = List.of(values());
 
   /** The family of the table with this id. */
   public static Family of(int table) {
-    if (table >= FIRST_OF_DIRECTORY) {
+    if (table >= FIRST_OF_DIRECTORY && table != HISTORY_TABLE) {
       return DIRECTORY;
     }
     return isOfGeneration(table, 0)

@@ -1,5 +1,7 @@
 package coref.store;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Sharding;
@@ -35,10 +37,16 @@ public record Manifest(
     Resolution resolution,
     long refitRequests,
     Stacks stacks,
-    EpochReport report) {
+    EpochReport report,
+    Provenance provenance) {
 
-  private static final int VERSION = 3;
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int VERSION = 4;
+
+  /** The oldest that is read. Its head has no provenance. */
+  private static final int FIRST_VERSION = 3;
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** All but the segments, which are too many for JSON. */
   private record Head(
@@ -47,7 +55,8 @@ public record Manifest(
       Cut cut,
       Resolution resolution,
       long refitRequests,
-      EpochReport report) {}
+      EpochReport report,
+      Provenance provenance) {}
 
   /** A snapshot before which nobody has asked for a refit. */
   public Manifest(
@@ -57,7 +66,7 @@ public record Manifest(
       Resolution resolution,
       List<List<Segment>> segments,
       EpochReport report) {
-    this(epoch, publishedAt, cut, resolution, 0, new Stacks(segments), report);
+    this(epoch, publishedAt, cut, resolution, 0, new Stacks(segments), report, Provenance.NEW);
   }
 
   /** Epoch 0. */
@@ -68,6 +77,17 @@ public record Manifest(
 
   public Sharding sharding() {
     return new Sharding(stacks.shards());
+  }
+
+  /** Whether its derived tables are of another format, and so have to be rebuilt to be read. */
+  public boolean needsUpgrade() {
+    return resolution.mentions() > 0 && !provenance.format().equals(Format.CURRENT);
+  }
+
+  /** The epoch that this one replaces as the newest. Only a restore passes over numbers. */
+  public long previousEpoch() {
+    Provenance.Restore restore = provenance.restore();
+    return restore != null && restore.epoch() == epoch ? restore.emptyEpoch() : epoch - 1;
   }
 
   /** Each shard's stack. It may wait for the storage: see {@link Stacks}. */
@@ -89,7 +109,7 @@ public record Manifest(
   private byte[] pack(Consumer<ByteWriter> ofShards) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(packed)) {
-      Head head = new Head(epoch, publishedAt, cut, resolution, refitRequests, report);
+      Head head = new Head(epoch, publishedAt, cut, resolution, refitRequests, report, provenance);
       ByteWriter out = new ByteWriter().varint(VERSION).bytes(JSON.writeValueAsBytes(head));
       ofShards.accept(out.varint(stacks.shards()));
       gzip.write(out.toBytes());
@@ -119,15 +139,24 @@ public record Manifest(
       in = new ByteReader(gzip.readAllBytes());
     }
     long version = in.varint();
-    if (version != VERSION) {
+    if (version > VERSION) {
+      throw new Format.TooNewException("of manifests " + version, Integer.toString(VERSION));
+    }
+    if (version < FIRST_VERSION) {
       throw new IOException(
           "the manifest has version "
               + version
-              + "; this build reads "
-              + VERSION
-              + ". Use the build that wrote it");
+              + ", which is too old to upgrade. Export with the build that wrote it, and restore that");
     }
-    Head head = JSON.readValue(in.bytes(), Head.class);
+    JsonNode json = JSON.readTree(in.bytes());
+    Format format =
+        version == FIRST_VERSION
+            ? Format.FIRST
+            : JSON.treeToValue(json.path("provenance").path("format"), Format.class);
+    format.requireReadable();
+    Head head = JSON.treeToValue(json, Head.class);
+    Provenance provenance =
+        version == FIRST_VERSION ? new Provenance(format, null) : head.provenance;
     return new Manifest(
         head.epoch,
         head.publishedAt,
@@ -135,6 +164,7 @@ public record Manifest(
         head.resolution,
         head.refitRequests,
         ofShards.apply(in),
-        head.report);
+        head.report,
+        provenance);
   }
 }

@@ -74,16 +74,24 @@ final class ZooKeeperPointer implements EpochPointer {
         && Arrays.equals(manifest, ZooKeepers.call(() -> curator.getData().forPath(znode)))) {
       return; // An earlier call, whose outcome was unknown, went through.
     }
-    if (now.epoch() != next.epoch() - 1) {
+    if (now.epoch() != next.previousEpoch()) {
       throw new DeposedException(
           "epoch %d cannot follow epoch %d".formatted(next.epoch(), now.epoch()));
     }
     commitAsLeader(set(new Pointer(now.epoch(), now.oldest(), true), stat.getVersion()));
     awaitEndOfLeases(stat.getVersion() + 1);
-    commitAsLeader(
-        set(new Pointer(next.epoch(), now.oldest(), false), stat.getVersion() + 1),
-        LatestEpoch.create(znode, manifest),
-        LatestEpoch.create(Pointer.outlineZnode(next.epoch()), next.toOutline()));
+    // The retained epochs have no gap, so a restore retires those of the empty service.
+    boolean skips = next.epoch() > now.epoch() + 1;
+    long oldest = skips ? next.epoch() : now.oldest();
+    List<Op> ops = new ArrayList<>();
+    ops.add(set(new Pointer(next.epoch(), oldest, false), stat.getVersion() + 1));
+    ops.add(LatestEpoch.create(znode, manifest));
+    ops.add(LatestEpoch.create(Pointer.outlineZnode(next.epoch()), next.toOutline()));
+    for (long empty = now.oldest(); skips && empty <= now.epoch(); empty++) {
+      ops.add(Op.delete(Pointer.manifestZnode(empty), -1));
+      ops.add(Op.delete(Pointer.outlineZnode(empty), -1));
+    }
+    commitAsLeader(ops.toArray(Op[]::new));
     latest.published(next);
   }
 

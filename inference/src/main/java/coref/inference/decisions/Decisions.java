@@ -30,6 +30,7 @@ public final class Decisions {
   static final int LOCATED = 19;
   static final int MENTION_ORDERS = 20;
   static final int ENTITY_ORDERS = 21;
+  static final int TIES = 31;
 
   private Decisions() {}
 
@@ -46,5 +47,12 @@ public final class Decisions {
   public static Tally rule(Workers workers, int generation) {
     workers.run(new Locate(generation));
     return workers.run(new Rule());
+  }
+
+  /** Derives the mentions' ties from the verdicts, and counts those that stand. */
+  public static Tally rebuild(Workers workers) {
+    Tally tally = workers.run(new RebuildTies.SendTies());
+    workers.run(new RebuildTies.StoreTies());
+    return tally;
   }
 }

@@ -7,6 +7,8 @@ import coref.inference.stage.Table.Kind;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The ties in each mention's summary, kept at the mention's shard. */
 public final class Tied {
@@ -52,5 +54,13 @@ public final class Tied {
     tally.add(Decisions.RELEASED, 1);
     replace(shard, handle, NONE);
     return before(shard, handle);
+  }
+
+  /** Replaces the ties of all of the shard's mentions, in a rebuild. */
+  static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
+    shard.clear(TIES);
+    ties.forEach(
+        (handle, ends) ->
+            shard.put(TIES, handle, new ByteWriter().longs(ends.toLongArray()).toBytes()));
   }
 }

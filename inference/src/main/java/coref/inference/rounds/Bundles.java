@@ -44,8 +44,16 @@ final class Bundles {
 
   /** Takes a mention of this shard, with its assignment in the generation that is in use. */
   void add(Assignment live, long handle, Summary summary) {
-    long entity = live.entity();
-    if (live.page() == Ids.NONE || counts.addTo(entity, 1) < SINGLY / shard.sharding().shards()) {
+    if (live.page() == Ids.NONE) {
+      Revision.place(live.entity(), handle, summary, mail);
+    } else {
+      add(live.entity(), handle, summary);
+    }
+  }
+
+  /** Takes a mention of this shard, whose entity may be of any size. */
+  void add(long entity, long handle, Summary summary) {
+    if (counts.addTo(entity, 1) < SINGLY / shard.sharding().shards()) {
       Revision.place(entity, handle, summary, mail);
       return;
     }

@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Builds the entities that {@link Mirror} describes, and tallies their score. Nothing is moved. */
 record Rescore(Context context) implements Stage {
+  /** How many of the entities had no row yet. */
+  static final String CREATED = "created";
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
@@ -21,6 +24,7 @@ record Rescore(Context context) implements Stage {
         (id, revisions) -> {
           StoredEntity stored = owner.load(id);
           StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
+          tally.add(CREATED, stored == null ? 1 : 0);
           owner.discount(entity);
           List<Part> parts = Revision.remaining(entity, revisions, owner.model(), mail);
           parts.addAll(Revision.placed(id, revisions, owner.model(), mail));

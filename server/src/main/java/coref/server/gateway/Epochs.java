@@ -114,6 +114,16 @@ final class Epochs implements AutoCloseable {
         .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
   }
 
+  /** Refuses to read derived tables of another format. The record can be streamed all the same. */
+  void requireUpgraded(Manifest snapshot) {
+    if (snapshot.needsUpgrade()) {
+      throw snapshot.epoch() < lastSeen().epoch()
+          ? gone(snapshot.epoch())
+          : Problem.unavailable(
+              "The data is being upgraded to this version of coref, and queries wait for that. Ingest and export go on.");
+    }
+  }
+
   static Reading unpublished(long epoch) {
     return newest -> {
       String detail = "Epoch %d is not published; the newest is %d.";

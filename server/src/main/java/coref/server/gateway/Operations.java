@@ -45,7 +45,11 @@ final class Operations {
             obstacle -> {
               throw Problem.unavailable(obstacle);
             });
-    return epochs.readLatest(snapshot -> completedFuture(saying("ready")));
+    return epochs.readLatest(
+        snapshot -> {
+          epochs.requireUpgraded(snapshot);
+          return completedFuture(saying("ready"));
+        });
   }
 
   CompletableFuture<Reply> openApi(Request request) {
@@ -93,6 +97,8 @@ final class Operations {
           json.writeEndObject();
           json.writeObjectField("epochs", health);
           json.writeNumberField("waiting", ingest.waiting(snapshot));
+          json.writeStringField("format", snapshot.provenance().format().label());
+          json.writeBooleanField("upgrading", snapshot.needsUpgrade());
           Json.writeAll(description, json);
         });
   }

@@ -127,6 +127,7 @@ final class Queries {
   }
 
   SnapshotReader reader(Manifest snapshot) {
+    epochs.requireUpgraded(snapshot);
     return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
   }
 

@@ -5,6 +5,7 @@ import coref.store.Blobs;
 import coref.store.Manifest;
 import coref.store.answers.EntitySums;
 import coref.store.answers.Scorer;
+import coref.store.answers.SnapshotReader;
 import coref.store.epoch.StoredModels;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +31,12 @@ final class Scorers implements AutoCloseable {
 
   /** The snapshot has to have a model, which it does once it has a mention. */
   <T> CompletableFuture<T> with(Manifest snapshot, Function<Scorer, CompletableFuture<T>> work) {
+    SnapshotReader reader = queries.reader(snapshot);
     String address = snapshot.resolution().model().address();
     return turns.take(
         () ->
             pool.call(() -> StoredModels.load(blobs, address))
-                .thenApply(model -> queries.reader(snapshot).scorer(model, sums))
+                .thenApply(model -> reader.scorer(model, sums))
                 .thenCompose(work));
   }
 

@@ -80,7 +80,7 @@ final class Snapshots {
   }
 
   private byte[] load(Resolution.Fitted model) throws IOException {
-    return StoredModels.load(deployment.storage().blobs(), model.address()).toBytes();
+    return StoredModels.bytesOf(deployment.storage().blobs(), model.address());
   }
 
   CompletableFuture<Reply> assignments(Request request) {

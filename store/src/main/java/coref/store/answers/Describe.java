@@ -40,7 +40,7 @@ record Describe(long epoch, Pass pass) implements Stage {
     CardCopies.send(mail, shard.sharding(), entity, profile.oldCard(), profile.save(shard));
     if (pass == Pass.ONLY) {
       history.note(entity, oldSize, profile.size());
-    } else {
+    } else if (pass != Pass.REBUILD) {
       Origins.noteSize(shard, entity, oldSize);
     }
 

@@ -4,8 +4,11 @@ import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
+import coref.inference.stage.Tally;
 import coref.model.ByteWriter;
+import coref.store.Family;
 import coref.store.answers.EntityChange.Kind;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
@@ -14,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -25,7 +29,7 @@ import java.util.Map;
  * epoch, the kind and the row's number.
  */
 final class History {
-  static final Table TABLE = new Table(40, "history", Table.Kind.PACKED);
+  static final Table TABLE = new Table(Family.HISTORY_TABLE, "history", Table.Kind.PACKED);
 
   static final int ROW_BITS = 16;
   static final int ROW_CHANGES = 512;
@@ -36,6 +40,16 @@ final class History {
   private final Flows flows = new Flows();
   private final long epoch;
   private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
+
+  /** Writes every row again, as it is. */
+  record Rewrite() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      Map<Long, byte[]> rows = new LinkedHashMap<>();
+      shard.scan(TABLE, (key, row) -> rows.put(key, row) == null);
+      rows.forEach((key, row) -> shard.put(TABLE, key, row));
+    }
+  }
 
   /** How many mentions went from which entity to which. */
   static final class Flows {

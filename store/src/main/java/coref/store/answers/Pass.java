@@ -4,7 +4,10 @@ package coref.store.answers;
 public enum Pass {
   ONLY,
   EARLIER,
-  LAST;
+  LAST,
+
+  /** Files mentions whose entities earlier snapshots have shown, and so adds no history. */
+  REBUILD;
 
   public static Pass of(boolean first, boolean last) {
     return last ? first ? ONLY : LAST : EARLIER;

@@ -22,7 +22,7 @@ record Report(Resolution resolution) implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Directory.checkEdition(shard, SearchWords.FINGERPRINT);
+
     Lookup lookup = new Lookup(shard, resolution);
     History.Flows flows = new History.Flows();
     Outbox outbox = new Outbox(mail);

@@ -18,9 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * that is filed on one JVM has to be found under the same words when it is taken out on another.
  */
 final class SearchWords {
-  /** A hash of the words of many texts, which a test works out. It changes when they do. */
-  static final long FINGERPRINT = -971426464540415720L;
-
   private static final int END_OF_LATIN = 0x250;
   private static final int CACHED_WORDS = 1 << 15;
   private static final int LONGEST_CACHED = 32;

@@ -79,6 +79,11 @@ final class EpochBuilder {
     };
   }
 
+  /** Rebuilds with the same workers and settings. */
+  Rebuilder rebuilder() {
+    return new Rebuilder(site, factory, search);
+  }
+
   /** Whether there is work although no mention waits. */
   boolean isWorthAnEpoch(Manifest base) {
     return rations.isWorthAnEpoch(base);
@@ -144,7 +149,8 @@ final class EpochBuilder {
         built.resolution(),
         refitRequests,
         built.stacks(),
-        report);
+        report,
+        base.provenance().upgraded());
   }
 
   /** The same epoch and cut as the base, with the source's mentions resolved and written. */

@@ -65,6 +65,7 @@ public final class EpochLoop implements AutoCloseable {
 
   private final Storage storage;
   private final EpochBuilder builder;
+  private final Rebuilder rebuilder;
   private final Loader loader;
   private final Settings settings;
   private final Bursts bursts;
@@ -89,6 +90,7 @@ public final class EpochLoop implements AutoCloseable {
   EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {
     this.storage = storage;
     this.builder = builder;
+    this.rebuilder = builder.rebuilder();
     this.loader = loader;
     this.settings = settings;
     this.attempts = new AttemptLog(storage.pointer());
@@ -137,12 +139,14 @@ public final class EpochLoop implements AutoCloseable {
     if (status.failuresInARow > 0) {
       discardAttempts(collector);
     }
-    Manifest base = storage.pointer().latest();
-    collector.saw(base);
-    attempts.follow(base.epoch() + 1);
-    Cut cut = storage.log().cut(base.cut());
+    Manifest published = storage.pointer().latest();
+    collector.saw(published);
+    attempts.follow(published.epoch() + 1);
+    Cut cut = storage.log().cut(published.cut());
+    Manifest base = rebuilder.baseFor(published);
     long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
-    if (LogSource.between(base.cut(), cut).isEmpty()
+    if (base.equals(published)
+        && LogSource.between(base.cut(), cut).isEmpty()
         && !builder.isWorthAnEpoch(base)
         && refitRequests == base.refitRequests()) {
       bursts.idle();

@@ -69,7 +69,7 @@ public final class StoredModels implements Models {
     synchronized (CACHE) {
       Model model = CACHE.get(address);
       if (model == null) {
-        model = fetch(blobs, address);
+        model = Model.fromBytes(bytesOf(blobs, address));
         if (CACHE.size() == CACHED) {
           CACHE.remove(CACHE.keySet().iterator().next());
         }
@@ -79,21 +79,15 @@ public final class StoredModels implements Models {
     }
   }
 
-  private static Model fetch(Blobs blobs, String address) throws IOException {
-    Path folder = Files.createTempDirectory("coref-model");
-    Path file = folder.resolve("model");
-    try {
-      blobs.fetch(blobOf(address), file);
-      Model model = Model.fromBytes(Files.readAllBytes(file));
-      if (!address.endsWith(":" + model.version())) {
-        throw new IOException(
-            "model " + address + " has the version " + model.version() + ": its blob is corrupt");
-      }
-      return model;
-    } finally {
-      Files.deleteIfExists(file);
-      Files.delete(folder);
+  /** The model's bytes, which may be of a format that this build does not read. */
+  public static byte[] bytesOf(Blobs blobs, String address) throws IOException {
+    byte[] bytes = blobs.read(blobOf(address));
+    String version = Model.versionOf(bytes);
+    if (!address.endsWith(":" + version)) {
+      throw new IOException(
+          "model " + address + " has the version " + version + ": its blob is corrupt");
     }
+    return bytes;
   }
 
   static long blobOf(String address) {

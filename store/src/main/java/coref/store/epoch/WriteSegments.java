@@ -7,6 +7,7 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.store.Family;
+import coref.store.Format;
 import coref.store.Pools;
 import coref.store.Segment;
 import coref.store.compaction.Compactor;
@@ -22,7 +23,7 @@ import java.util.concurrent.Executors;
  * An epoch's last stage: makes the shard's writes durable, compacts a little, and reports the new
  * stack of segments. A second run stores the same bytes as other blobs, which are collected later.
  */
-record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
+record WriteSegments(long epoch, Compactor.Limits limits, Format format) implements Stage {
   static final String DELTA_BYTES = "delta_bytes";
   static final String COMPACTED_BYTES = "compacted_bytes";
 
@@ -32,8 +33,18 @@ record WriteSegments(long epoch, Compactor.Limits limits) implements Stage {
   private static final ExecutorService FAMILIES =
       Executors.newCachedThreadPool(Pools.daemons("compactor"));
 
+  /** In the distributor's format. */
+  WriteSegments(long epoch, Compactor.Limits limits) {
+    this(epoch, limits, Format.CURRENT);
+  }
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
+    if (!format.equals(Format.CURRENT)) {
+      throw new IllegalStateException(
+          "the distributor writes %s, and this worker %s; run one version of coref on all nodes"
+              .formatted(format, Format.CURRENT));
+    }
     List<Segment> stack = new ArrayList<>();
     ExecutorService writers =
         Executors.newFixedThreadPool(FILES_AT_ONCE, Pools.daemons("segment-writer"));

@@ -80,11 +80,14 @@ final class LocalPointer implements EpochPointer {
 
   @Override
   public synchronized void publish(Manifest next) throws IOException, DeposedException {
-    if (next.epoch() != latest.epoch() + 1) {
+    if (next.previousEpoch() != latest.epoch()) {
       throw new DeposedException(
           "epoch " + next.epoch() + " does not follow the newest, " + latest.epoch());
     }
     Durable.replace(fileOf(next.epoch()), next.toBytes());
+    if (next.epoch() > latest.epoch() + 1) {
+      oldest = next.epoch();
+    }
     latest = next;
   }
 

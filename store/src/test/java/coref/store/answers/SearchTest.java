@@ -4,7 +4,6 @@ import static coref.model.Mention.Type.COMPANY;
 import static coref.model.Mention.Type.PERSON;
 import static coref.store.answers.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.rows.Ids;
 import coref.inference.stage.Table;
@@ -357,13 +356,6 @@ class SearchTest {
             .containsExactly(entity(i));
       }
     }
-  }
-
-  @Test
-  void aDirectoryOfOtherWordsIsNotContinued() {
-    corpus.workers.run((shard, mail, tally) -> Directory.checkEdition(shard, 0xBAD));
-    add(1, "Maria Okafor", Map.of());
-    assertThatThrownBy(corpus::publish).hasMessageContainingAll("bad", "ingest it anew");
   }
 
   private static List<Long> entities(int first, int last) {

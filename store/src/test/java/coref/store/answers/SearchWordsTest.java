@@ -3,6 +3,7 @@ package coref.store.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.Hashes;
+import coref.store.Format;
 import org.junit.jupiter.api.Test;
 
 final class SearchWordsTest {
@@ -14,7 +15,7 @@ final class SearchWordsTest {
   /**
    * Stored counts are taken back under the words that they were added under. If this fails, as it
    * may with another ICU, the directories of existing snapshots no longer match their mentions: the
-   * new fingerprint makes a service refuse to continue them.
+   * new fingerprint makes a service rebuild them.
    */
   @Test
   void theWordsOfATextNeverChange() {
@@ -23,6 +24,6 @@ final class SearchWordsTest {
       hash =
           Hashes.of(hash, Hashes.of(String.join(" ", SearchWords.of("a" + Character.toString(c)))));
     }
-    assertThat(hash).isEqualTo(SearchWords.FINGERPRINT);
+    assertThat(hash).isEqualTo(Format.CURRENT.words());
   }
 }

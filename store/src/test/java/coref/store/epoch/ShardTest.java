@@ -266,8 +266,8 @@ final class ShardTest {
   @Test
   void shardsThatFillAlikeMergeInDifferentEpochs() throws IOException {
     Set<Long> epochsOfFirstMerge = new HashSet<>();
-    for (int shard = 0; shard < 8; shard++) {
-      Sharding sharding = new Sharding(8);
+    for (int shard = 0; shard < 24; shard++) {
+      Sharding sharding = new Sharding(24);
       List<Segment> stack = List.of();
       for (long epoch = 1, merged = 0; merged == 0; epoch++) {
         long first = sharding.firstKey(shard);

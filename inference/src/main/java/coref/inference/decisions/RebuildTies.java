@@ -1,0 +1,55 @@
+package coref.inference.decisions;
+
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The two stages that derive each mention's ties from the verdicts. Nothing is judged again. */
+final class RebuildTies {
+  private RebuildTies() {}
+
+  /** Counts the verdicts, and tells the mentions of each that stands. */
+  record SendTies() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      shard.scan(
+          Docket.VERDICTS,
+          (key, row) -> {
+            Verdict verdict = Verdict.fromRow(row);
+            if (verdict.stands()) {
+              tally.add(Decisions.STANDING, 1);
+              tally.add(
+                  Decisions.CONTRADICTED, verdict.status() == Verdict.Status.CONTRADICTED ? 1 : 0);
+              verdict.decision().mentions().forEach(id -> send(id, verdict, mail));
+            }
+            return true;
+          });
+    }
+
+    /** Without a tie the mention still gets a row, by which a revision has it judged again. */
+    private static void send(String id, Verdict verdict, Mail mail) {
+      long[] ties = verdict.inForce() ? new long[] {verdict.decision().tie(id)} : new long[0];
+      mail.post(Decisions.TIES, Lookup.keyOf(id)).string(id).longs(ties);
+    }
+  }
+
+  record StoreTies() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      Lookup lookup = new Lookup(shard, Tables.of(0));
+      Long2ObjectMap<LongArrayList> ties = new Long2ObjectRBTreeMap<>();
+      mail.each(
+          Decisions.TIES,
+          (key, in) ->
+              ties.computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
+                  .addAll(LongArrayList.wrap(in.longs())));
+      Tied.replaceAll(shard, ties);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package coref.inference.rounds;
+
+import coref.inference.decisions.Decisions;
+import coref.inference.rounds.Refitting.Size;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
+import coref.inference.rows.Resolution.Slice;
+import coref.inference.stage.Pipeline;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import coref.model.Model;
+import java.util.function.Function;
+
+/**
+ * Makes the derived tables of inference anew from the record: the mentions, the entity id of each,
+ * and the decisions. No mention changes its entity. It reads no old summary or key, and needs no
+ * old model, so the record may come from another version of coref or from an export.
+ *
+ * <p>The entities are built one slice at a time, each in a pass that is written to disk before the
+ * next begins. So memory follows the size of a slice, and not that of the corpus.
+ */
+public final class Rebuild {
+  /** Runs stages on shards whose entities, pages and key index have been dropped. */
+  public interface Passes {
+    /** Runs the stages, and stores what they wrote for the passes that follow. */
+    <T> T run(Function<Pipeline, T> stages);
+
+    /**
+     * Ends a pass that has built entities in this generation's tables. Its mentions are listed as
+     * new in {@link coref.inference.rows.Tables#CHANGES}.
+     */
+    void built(Pipeline workers, Resolution resolution, Slice slice);
+  }
+
+  /** The record does not assign each of its mentions to an entity. */
+  public static final class IncompleteRecordException extends IllegalStateException {
+    private static final long serialVersionUID = 1L;
+
+    IncompleteRecordException(long mentions, long assigned) {
+      super("%d of the %d mentions have no entity id".formatted(mentions - assigned, mentions));
+    }
+  }
+
+  private final Models models;
+  private final Settings settings;
+  private final Passes passes;
+
+  public Rebuild(Models models, Settings settings, Passes passes) {
+    this.models = models;
+    this.settings = settings;
+    this.passes = passes;
+  }
+
+  /**
+   * Returns the rebuilt resolution, whose counts are all taken from the record.
+   *
+   * @param previous says which generation holds the assignments
+   * @param model the one to score under, or null to fit one
+   */
+  public Resolution run(Resolution previous, Model model) {
+    int generation = 1 - previous.generation();
+    Tally counts = passes.run(workers -> count(workers, generation));
+    Size size = new Size(counts.get(Counts.ADDED), counts.get(Counts.COMPANIES));
+    if (size.mentions() == 0) {
+      return Resolution.EMPTY;
+    }
+    Fitted fitted = passes.run(workers -> choose(workers, previous, model, size));
+    Refit refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
+    Context context =
+        new Context(
+            previous.epoch() + 1,
+            0,
+            settings,
+            models,
+            fitted.address(),
+            generation,
+            Context.Mode.RESCORING);
+    Resolution empty = resolution(context, fitted, refit, counts, new Tally());
+    Tally built = buildSlices(context, empty, counts.get(Recount.SHARDS));
+    if (built.get(Resummarize.SUMMARIZED) != size.mentions()) {
+      throw new IncompleteRecordException(size.mentions(), built.get(Resummarize.SUMMARIZED));
+    }
+    passes.run(workers -> workers.run(new Discard(previous.generation())));
+    return resolution(context, fitted, refit, counts, built);
+  }
+
+  private static Tally count(Workers workers, int generation) {
+    Tally counts = workers.run(new Discard(generation).then(new Recount()));
+    counts.add(Decisions.rebuild(workers));
+    return counts;
+  }
+
+  /** A model that is given counts as tried on this corpus, so that no refit follows by itself. */
+  private Fitted choose(Workers workers, Resolution previous, Model given, Size size) {
+    if (given != null
+        && previous.model() != null
+        && given.version().equals(previous.model().version())) {
+      return previous.model();
+    }
+    Model model = given == null ? Fitting.fit(Fitting.survey(workers)) : given;
+    return new Fitted(
+        model.version(),
+        models.save(model),
+        size.mentions(),
+        size.companies(),
+        Math.min(model.corpusSize(), size.mentions()));
+  }
+
+  /** What a refit had rescored is gone with the other derived tables. */
+  private static Refit restarted(Refit refit) {
+    return refit != null && refit.phase() == Phase.RESCORING
+        ? new Refit(Phase.FITTING, null, null, 0)
+        : refit;
+  }
+
+  private Tally buildSlices(Context context, Resolution resolution, long shards) {
+    long perSlice = settings.sliceMentions() * shards;
+    int slices = Math.toIntExact((resolution.mentions() + perSlice - 1) / perSlice);
+    Tally total = new Tally();
+    for (Slice slice = new Slice(0, slices); slice != null; slice = slice.next()) {
+      Resummarize next = new Resummarize(context, slice, new long[(int) shards]);
+      while (next != null) {
+        Resummarize step = next;
+        Tally tally = passes.run(workers -> build(workers, step, resolution));
+        tally.sums().forEach(total::add);
+        next = step.remainder(tally);
+      }
+    }
+    return total;
+  }
+
+  private Tally build(Pipeline workers, Resummarize step, Resolution resolution) {
+    Tally tally = workers.run(step);
+    tally.add(workers.run(new Rescore(step.context())));
+    workers.defer(new Probe(step.context(), false));
+    passes.built(workers, resolution, step.slice());
+    return tally;
+  }
+
+  private static Resolution resolution(
+      Context context, Fitted model, Refit refit, Tally counts, Tally built) {
+    return new Resolution(
+        context.epoch(),
+        counts.get(Counts.ADDED),
+        built.get(Rescore.CREATED),
+        built.get(Counts.GAIN),
+        counts.get(Counts.CONFLICTS),
+        model,
+        context.generation(),
+        counts.get(Counts.RESTLESS),
+        refit,
+        counts.get(Counts.ADDED),
+        counts.get(Counts.COMPANIES),
+        counts.get(Decisions.STANDING),
+        counts.get(Decisions.CONTRADICTED));
+  }
+}

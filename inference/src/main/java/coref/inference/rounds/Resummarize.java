@@ -1,0 +1,88 @@
+package coref.inference.rounds;
+
+import coref.inference.decisions.Tied;
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Change;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution.Slice;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.Hashes;
+import coref.model.Model;
+import java.util.Arrays;
+
+/**
+ * Summarizes the mentions of one slice of the entities, and sends them to {@link Rescore}. Slices
+ * go by entity, so that most entities are written once. A slice that holds a very large entity or
+ * very long mentions is cut short, and its remainder is taken in further passes.
+ *
+ * @param context of the generation that is being filled. The other has the assignments
+ * @param from for each shard, the first handle to look at, or {@link Ids#NONE} if it has finished
+ */
+record Resummarize(Context context, Slice slice, long[] from) implements Stage {
+  static final String SUMMARIZED = "summarized";
+
+  /** Slices differ in size by chance, and that alone should not cost another pass. */
+  private static final double SLACK = 1.25;
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    long start = from[shard.index()];
+    long next = start == Ids.NONE ? Ids.NONE : summarize(start, shard, mail, tally);
+    tally.note(new ByteWriter().fixed64(next).toBytes());
+  }
+
+  /** Returns the first handle that was left for another pass, or {@link Ids#NONE}. */
+  private long summarize(long start, Shard shard, Mail mail, Tally tally) {
+    Model model = context.model();
+    Bundles bundles = new Bundles(context, shard, mail);
+    long maxMentions = (long) (SLACK * context.settings().sliceMentions());
+    long first = slice.first(Long.MAX_VALUE);
+    long last = slice.last(Long.MAX_VALUE);
+    long[] mentions = {0};
+    long[] bytes = {0};
+    long[] next = {Ids.NONE};
+    shard.scan(
+        Tables.of(1 - context.generation()).assignments(),
+        start,
+        Long.MAX_VALUE,
+        (handle, row) -> {
+          long entity = Assignment.fromRow(row).entity();
+          long turn = Sharding.key(Hashes.of(entity, 0));
+          byte[] body = turn < first || turn > last ? null : shard.get(Tables.MENTIONS, handle);
+          if (body == null) {
+            return true;
+          }
+          if (mentions[0] >= maxMentions || bytes[0] >= context.settings().mostBytes()) {
+            next[0] = handle;
+            return false;
+          }
+          mentions[0]++;
+          bytes[0] += body.length;
+          shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
+          bundles.add(
+              entity, handle, model.summarize(Lookup.mentionOf(body)).tie(Tied.now(shard, handle)));
+          return true;
+        });
+    bundles.flush();
+    tally.add(SUMMARIZED, mentions[0]);
+    return next[0];
+  }
+
+  /**
+   * The stage that takes up what this one has left of the slice, or null if it has left nothing.
+   */
+  Resummarize remainder(Tally tally) {
+    long[] next = tally.notes().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
+    return Arrays.stream(next).allMatch(handle -> handle == Ids.NONE)
+        ? null
+        : new Resummarize(context, slice, next);
+  }
+}

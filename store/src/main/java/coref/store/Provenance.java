@@ -1,0 +1,24 @@
+package coref.store;
+
+/**
+ * Where a snapshot's data comes from.
+ *
+ * @param restore the one that filled the service, or null
+ */
+public record Provenance(Format format, Restore restore) {
+  /** Of a service that this build has founded. */
+  public static final Provenance NEW = new Provenance(Format.CURRENT, null);
+
+  /**
+   * @param export names the export, the same for all of its slices
+   * @param emptyEpoch the last epoch of the service while it was empty
+   * @param epoch the first that holds the export. No epoch between the two was published here
+   * @param lastTicket the highest that a restored decision has. New tickets are counted from it
+   */
+  public record Restore(String export, long emptyEpoch, long epoch, long lastTicket) {}
+
+  /** The same, once this build has written the derived tables. */
+  public Provenance upgraded() {
+    return new Provenance(Format.CURRENT, restore);
+  }
+}

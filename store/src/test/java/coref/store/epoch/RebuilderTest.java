@@ -1,0 +1,243 @@
+package coref.store.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.decisions.Ruling;
+import coref.inference.rounds.Settings;
+import coref.inference.rows.Resolution;
+import coref.model.Decision;
+import coref.model.Mention;
+import coref.store.Batch;
+import coref.store.Blobs;
+import coref.store.Family;
+import coref.store.Format;
+import coref.store.Manifest;
+import coref.store.Provenance;
+import coref.store.Segment;
+import coref.store.answers.ChangeFeed;
+import coref.store.answers.EntityChange;
+import coref.store.answers.HandleRange;
+import coref.store.answers.NameQuery;
+import coref.store.answers.ShardAnswers;
+import coref.store.answers.SnapshotReader;
+import coref.store.segment.ShardView;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Rebuilds 900 mentions in slices of 100 for each shard. One entity has 600 of them. */
+final class RebuilderTest {
+  private static final Settings SEARCH = Settings.STANDARD.withSliceMentions(100);
+  private static final int LARGE = 600;
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private EpochBuilder builder;
+  private Manifest original;
+  private int passes;
+
+  @BeforeEach
+  void resolve() throws IOException {
+    local = new LocalSite(folder, 2);
+    builder =
+        new EpochBuilder(
+            local.site,
+            (base, mentions) -> {
+              passes++;
+              return local.workers.begin(base, mentions);
+            },
+            SEARCH,
+            models -> EpochBuilder.inference(models, SEARCH));
+    List<Mention> mentions = new ArrayList<>();
+    IntStream.range(0, 300).forEach(i -> mentions.add(mention("m" + i, i / 3)));
+    IntStream.range(0, LARGE).forEach(i -> mentions.add(mention("large" + i, 1000)));
+    mentions.add(mention("m0", 2000));
+    original = next(local.storage.pointer().latest(), Batch.of(mentions));
+    original =
+        next(
+            original,
+            List.of(
+                ruling(Decision.Kind.SAME, "m3", "m6", 1),
+                ruling(Decision.Kind.SAME, "m9", "m12", 2),
+                ruling(Decision.Kind.DIFFERENT, "m9", "m12", 3)));
+    passes = 0;
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  @Test
+  void withEveryDerivedSegmentLostTheSameEntitiesComeBackWithTheSameScore() throws IOException {
+    List<Object> answers = answers(original);
+    Set<Long> lost = delete(derivedBlobs());
+
+    Manifest rebuilt = builder.rebuilder().rebuild(original, lost::contains);
+
+    assertThat(rebuilt.resolution())
+        .usingRecursiveComparison()
+        .ignoringFields("epoch", "generation", "mentionsWhenSettled")
+        .isEqualTo(original.resolution());
+    assertThat(rebuilt.resolution().contradicted()).isEqualTo(2);
+    assertThat(answers(rebuilt)).isEqualTo(answers);
+    assertThat(passes).as("five slices, and the large entity in parts").isGreaterThan(3 + 5);
+  }
+
+  @Test
+  void anUpgradeNeedsNeitherTheOldModelNorTheOldTablesAndEpochsGoOn() throws IOException {
+    List<Object> answers = answers(original);
+    delete(derivedBlobs());
+    delete(Set.of(StoredModels.blobOf(original.resolution().model().address())));
+    Format now = Format.CURRENT;
+    Manifest old = withFormat(new Format(now.record(), now.tables(), now.model() - 1, now.words()));
+
+    Manifest upgraded = builder.rebuilder().baseFor(old);
+
+    assertThat(old.needsUpgrade()).isTrue();
+    assertThat(upgraded.needsUpgrade()).isFalse();
+    assertThat(answers(upgraded)).isEqualTo(answers);
+    Manifest next = next(upgraded, Batch.of(List.of(mention("new", 50))));
+    assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
+    assertThat(next.resolution().settled()).isTrue();
+  }
+
+  @Test
+  void whatLaterPassesReplaceIsDeletedAtOnce() throws IOException {
+    Set<Long> before = storedBlobs();
+
+    Manifest rebuilt = builder.rebuilder().rebuild(original, blob -> false);
+
+    Set<Long> expected = new HashSet<>(before);
+    rebuilt.segments().forEach(stack -> stack.forEach(segment -> expected.add(segment.blob())));
+    assertThat(storedBlobs()).isEqualTo(expected);
+  }
+
+  @Test
+  void aNewerFormatIsRefused() {
+    Format now = Format.CURRENT;
+    Manifest newer = withFormat(new Format(now.record(), now.tables() + 1, now.model(), 0));
+
+    assertThatThrownBy(() -> Manifest.fromBytes(newer.toBytes()))
+        .isInstanceOf(Format.TooNewException.class)
+        .hasMessageContaining("newer version of coref");
+  }
+
+  private static Mention mention(String id, int person) {
+    String word = Integer.toString(person * 7919 + 500_000, 26);
+    String name = "Ana" + (char) ('a' + person % 26) + " " + letters(word);
+    Map<String, String> attrs =
+        Map.of("email", word + "@example.org", "birth_date", (1900 + person % 97) + "-04-09");
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  private static String letters(String word) {
+    StringBuilder letters = new StringBuilder();
+    word.chars().forEach(c -> letters.append((char) (c <= '9' ? c - '0' + 'q' : c)));
+    return letters.toString();
+  }
+
+  private static Batch ruling(Decision.Kind kind, String one, String other, long ticket) {
+    Ruling.Signature signature = new Ruling.Signature(ticket, 0, "", "");
+    return Batch.of(new Ruling(new Decision(kind, one, other), false, signature));
+  }
+
+  private Manifest next(Manifest base, List<Batch> batches) throws IOException {
+    for (Batch batch : batches) {
+      local.storage.log().appender().append(batch).join();
+    }
+    return builder.build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  private Manifest withFormat(Format format) {
+    Resolution resolution = original.resolution();
+    return new Manifest(
+        original.epoch(),
+        0,
+        original.cut(),
+        resolution,
+        0,
+        original.stacks(),
+        original.report(),
+        new Provenance(format, null));
+  }
+
+  private Set<Long> derivedBlobs() {
+    Set<Long> blobs = new HashSet<>();
+    for (List<Segment> stack : original.segments()) {
+      stack.stream().filter(s -> s.family() != Family.RECORD).forEach(s -> blobs.add(s.blob()));
+    }
+    return blobs;
+  }
+
+  private Set<Long> storedBlobs() throws IOException {
+    return new HashSet<>(local.storage.blobs().list().stream().map(Blobs.Listed::id).toList());
+  }
+
+  /** Also from the folder of local copies, so that a read of one fails. */
+  private Set<Long> delete(Set<Long> blobs) throws IOException {
+    local.storage.blobs().deleteAll(List.copyOf(blobs));
+    local.site.segments().deleteReleased();
+    local.site.segments().deleteReleased();
+    return blobs;
+  }
+
+  /** The assignment, the feed of changes, a search, and the members of the large entity. */
+  private List<Object> answers(Manifest snapshot) {
+    SnapshotReader reader = reader(snapshot);
+    StringBuilder assignments = new StringBuilder();
+    for (HandleRange rest = HandleRange.ALL; rest != null; ) {
+      SnapshotReader.Chunk chunk = reader.assignments(rest).join();
+      assignments.append(new String(chunk.lines(), StandardCharsets.UTF_8));
+      rest = chunk.rest();
+    }
+    ChangeFeed feed = ChangeFeed.of(0, 3, List.of(EntityChange.Kind.values()));
+    NameQuery query = new NameQuery(mention("", 50).name(), null, Map.of(), 1);
+    List<Mention> members =
+        reader
+            .entity(entityOf("large0", snapshot), 1000, null)
+            .join()
+            .orElseThrow()
+            .mentions()
+            .items();
+    assertThat(members).hasSize(LARGE);
+    List<Object> answers =
+        List.of(
+            reader.changes(feed, 1000).join().items(),
+            reader.search(query).join(),
+            Set.copyOf(members),
+            assignments.toString().lines().toList());
+    assertThat(answers).allMatch(answer -> !((Collection<?>) answer).isEmpty());
+    return answers;
+  }
+
+  private String entityOf(String mention, Manifest snapshot) {
+    return reader(snapshot).mention(mention).join().orElseThrow().entity();
+  }
+
+  private SnapshotReader reader(Manifest snapshot) {
+    return new SnapshotReader(
+        snapshot,
+        (epoch, shard, request) -> {
+          try (ShardView view = local.site.segments().open(snapshot, shard)) {
+            return CompletableFuture.completedFuture(
+                ShardAnswers.answer(view, snapshot.resolution().generation(), request));
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+}
