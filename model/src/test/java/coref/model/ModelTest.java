@@ -49,6 +49,7 @@ class ModelTest {
           Robert James Okafor  | OKAFOR Robert
           Ana García López     | GARCÍA LÓPEZ Ana
           José Müller          | Jose Muller
+          Maria Okafor         | Maria Vexley (née Okafor)
           Sergei Kuznetsov     | Сергей Кузнецов
           Yelena Morozova      | Елена Морозова
           Xiao-ming Wang       | 王小明
@@ -70,6 +71,9 @@ class ModelTest {
           Zenith & Sons Ltd            | The Zenith and Sons Limtied
           Gist-Brocades N.V.           | Gistbrocades NV
           Vostok LLC                   | ООО Восток
+          Flux Medical Sp. z o.o.      | FLUX MEDICAL SPÓŁKA Z OGRANICZONĄ ODPOWIEDZIALNOŚCIĄ
+          Zenith Solar Ltd             | Nadir Ltd (formerly Zenith Solar Ltd)
+          Zenith Solar Ltd             | NADIR LTD F/K/A ZENITH SOLAR
           """)
   void twoWaysToWriteACompanyAreOneEntity(String one, String other) {
     assertFoundAndJoined(company(one, HOME), company(other, HOME));
@@ -99,6 +103,26 @@ class ModelTest {
     assertThat(gain(MODEL, vision, company("Tsinghua Univ., Beijing 100084, China"))).isPositive();
     assertThat(gain(MODEL, vision, company("Robotics Lab, Purdue University, Lafayette, USA")))
         .isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Colonial First State Investment Fund 50 | Colonial First State Investment Fund 116
+          Zenith Funds plc - Euro Bond Fund       | Zenith Funds plc - Asian Equity Fund
+          Zenith Ltd t/a Subway Express           | Nadir Ltd t/a Subway Express
+          Vexley Ambulance Drivers Political Action Committee | Vexley Bankers Political Action Committee
+          """)
+  void longNamesThatDifferInAWordAreTwoCompanies(String one, String other) {
+    assertThat(gain(MODEL, company(one), company(other))).isNegative();
+  }
+
+  @Test
+  void aFormerNameCanBeDeclaredByAnAttribute() {
+    Mention renamed = company("Nadir Ltd", "Former Names", "Apogee Ltd; Zenith Solar Ltd");
+    assertFoundAndJoined(renamed, company("Zenith Solar Ltd"));
   }
 
   @Test

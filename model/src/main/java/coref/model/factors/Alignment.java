@@ -1,5 +1,8 @@
 package coref.model.factors;
 
+import coref.model.factors.Wording.Form;
+import coref.model.features.Nicknames;
+
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
   /** A word that is common in its own right is less likely a slip than a stranger's name. */
@@ -13,7 +16,9 @@ final class Alignment {
 
   private final Wording name;
   private final Wording leader;
+  private final Vocabulary vocabulary;
   private final boolean person;
+
   private final int[] nameLetters;
   private final int[] leaderLetters;
 
@@ -24,10 +29,11 @@ final class Alignment {
   private int doubt;
   private Relation relation = Relation.PART;
 
-  private Alignment(Wording name, Wording leader, boolean person) {
+  private Alignment(Wording name, Wording leader, Vocabulary vocabulary) {
     this.name = name;
     this.leader = leader;
-    this.person = person;
+    this.vocabulary = vocabulary;
+    person = vocabulary.person();
     nameLetters = name.letters();
     leaderLetters = leader.letters();
     looseInName = (1 << name.words.length) - 1;
@@ -37,18 +43,39 @@ final class Alignment {
     pairSimilarWords();
   }
 
-  static int comparePersons(Wording name, Wording leader) {
-    Alignment pairs = new Alignment(name, leader, true);
-    return pairs.link(pairs.leftoverOfPersons());
+  /** The {@link Link} of one name to another, or of one to an alias that the other declares. */
+  static int compare(Wording name, Wording leader, Vocabulary vocabulary) {
+    int best = compareOne(name, leader, vocabulary);
+    // Two aliases prove nothing: every branch of a franchise trades under one name.
+    for (Wording alias = name.alias; alias != null; alias = alias.alias) {
+      best = closer(best, compareOne(alias, leader, vocabulary));
+    }
+    for (Wording alias = leader.alias; alias != null; alias = alias.alias) {
+      best = closer(best, compareOne(name, alias, vocabulary));
+    }
+    return best;
   }
 
-  static int compareCompanies(Wording name, Wording leader) {
-    if (isAcronym(name, leader) || isAcronym(leader, name)) {
+  private static int closer(int link, int other) {
+    boolean rival = Link.relation(link).isRivalry();
+    if (rival != Link.relation(other).isRivalry()) {
+      return rival ? other : link;
+    }
+    return Link.evidence(other) > Link.evidence(link) ? other : link;
+  }
+
+  private static int compareOne(Wording name, Wording leader, Vocabulary vocabulary) {
+    if (!vocabulary.person() && (isAcronym(name, leader) || isAcronym(leader, name))) {
       return Link.of(Relation.SPELLING, Math.min(name.weight, leader.weight) / 2);
     }
-    Alignment pairs = new Alignment(name, leader, false);
+    Alignment pairs = new Alignment(name, leader, vocabulary);
+    if (vocabulary.person()) {
+      return pairs.link(pairs.leftoverOfPersons());
+    }
     boolean described =
-        (name.isDescription() || leader.isDescription()) && !name.complete && !leader.complete;
+        (name.form == Form.DESCRIPTIVE || leader.form == Form.DESCRIPTIVE)
+            && !name.isComplete()
+            && !leader.isComplete();
     return described ? pairs.linkOfDescriptions() : pairs.link(pairs.leftoverOfCompanies());
   }
 
@@ -100,9 +127,9 @@ final class Alignment {
       return (looseInName & looseInLeader & 1) != 0 ? Relation.RENAMING : Relation.CONFLICT;
     }
     if (looseInName == 0 && looseInLeader == 0) {
-      return name.complete && !leader.complete ? Relation.REFINEMENT : Relation.PART;
+      return name.isComplete() && !leader.isComplete() ? Relation.REFINEMENT : Relation.PART;
     }
-    if ((looseInName == 0 ? name : leader).complete) {
+    if ((looseInName == 0 ? name : leader).isComplete()) {
       return Relation.VARIANT;
     }
     doubt += SHORTENED;
@@ -161,10 +188,7 @@ final class Alignment {
       int i = Integer.numberOfTrailingZeros(left);
       for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        Relation likeness =
-            mayResemble(i, j) && mayPair(i, j)
-                ? Likeness.of(name.words[i], leader.words[j], person)
-                : null;
+        Relation likeness = mayPair(i, j) ? likeness(i, j) : null;
         if (likeness != null) {
           int doubtful =
               likeness == Relation.TYPOS ? 2 * SLIP : likeness.isNoise() ? SLIP : SLIP / 2;
@@ -177,6 +201,24 @@ final class Alignment {
         }
       }
     }
+  }
+
+  /** Null if the two words are unlike. What the corpus says of them overrules their letters. */
+  private Relation likeness(int i, int j) {
+    String word = name.words[i];
+    String other = leader.words[j];
+    Relation byLetters = mayResemble(i, j) ? Likeness.of(word, other, person) : null;
+    if (!person || word.length() == 1 || other.length() == 1) {
+      return byLetters;
+    }
+    if (byLetters == null) {
+      return vocabulary.areAliases(word, other) ? Relation.SPELLING : null;
+    }
+    boolean distinct =
+        vocabulary.areDistinct(word, other)
+            && !vocabulary.areAliases(word, other)
+            && !Nicknames.related(word, other);
+    return distinct ? Relation.LOOKALIKE : byLetters;
   }
 
   /** Rules most pairs of words out by their letters alone, which is much faster. */

@@ -14,7 +14,7 @@ final class Codes {
     String b = leader.first();
     int evidence = Math.min(value.weight, leader.weight);
     if (b.startsWith(a) || a.startsWith(b)) {
-      return Link.of(a.length() < b.length() ? Relation.PART : Relation.REFINEMENT, evidence);
+      return Link.of(a.length() <= b.length() ? Relation.PART : Relation.REFINEMENT, evidence);
     }
     int length = Math.min(a.length(), b.length());
     if (length == 4
@@ -38,6 +38,9 @@ final class Codes {
   static int compareIdentifiers(Wording value, Wording leader) {
     String a = value.first();
     String b = leader.first();
+    if (a.equals(b)) {
+      return Link.of(Relation.PART, Math.min(value.weight, leader.weight));
+    }
     if (a.length() == b.length() && a.regionMatches(0, b, 0, a.length() - 2)) {
       // Those who register together get neighbouring numbers.
       return Link.of(Relation.VARIANT, 0);

@@ -60,6 +60,9 @@ public record Keys(
     int[] tokens = circumstances.heaviest(MOST_TOKENS);
     Few keys = new Few();
     keys.add(named.wholeKey);
+    for (long key : named.aliasKeys) {
+      keys.add(key);
+    }
     if (!named.crowded) {
       keys.add(named.clanKey);
     }

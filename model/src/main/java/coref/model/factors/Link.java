@@ -2,12 +2,12 @@ package coref.model.factors;
 
 /**
  * What one value says about being a form of another. A search makes tens of millions of links, so
- * each is sixteen bits of an int: its {@link Relation}; the worst relation on the way from the
+ * each is eighteen bits of an int: its {@link Relation}; the worst relation on the way from the
  * other value to the commonest one; and the evidence that the two have in common, in {@link
  * Value#UNIT}s.
  */
 final class Link {
-  static final int BITS = 16;
+  static final int BITS = 18;
 
   /** Of the commonest value, which needs none. */
   static final int NONE = (1 << BITS) - 1;
@@ -20,23 +20,23 @@ final class Link {
   private Link() {}
 
   static int of(Relation relation, int evidence) {
-    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 6 | relation.ordinal();
+    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 8 | relation.ordinal();
   }
 
   static Relation relation(int link) {
-    return RELATIONS[link & 7];
+    return RELATIONS[link & 15];
   }
 
   static Relation inherited(int link) {
-    return RELATIONS[link >> 3 & 7];
+    return RELATIONS[link >> 4 & 15];
   }
 
   static Relation worst(int link) {
-    return RELATIONS[Math.max(link & 7, link >> 3 & 7)];
+    return RELATIONS[Math.max(link & 15, link >> 4 & 15)];
   }
 
   static int evidence(int link) {
-    return link >> 6;
+    return link >> 8;
   }
 
   /** Whether it leads to the commonest value by way of a rivalry. */
@@ -46,6 +46,6 @@ final class Link {
 
   /** A direct link, to a value that has the link {@code next} itself. */
   static int after(int link, int next) {
-    return dissents(next) ? link | worst(next).ordinal() << 3 : link;
+    return dissents(next) ? link | worst(next).ordinal() << 4 : link;
   }
 }

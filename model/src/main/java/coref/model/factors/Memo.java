@@ -17,11 +17,14 @@ final class Memo {
   /** Theirs. Asking a value that is about to be replaced would miss the cache. */
   private final long[] fingerprints = new long[VALUES];
 
-  /** In threes: a value's fingerprint, its leader's, and their link under the kind of value. */
+  /** In threes: a value's fingerprint, its leader's, and their link. */
   private final long[] links = new long[3 * LINKS];
 
   /** The two values of each link, which their fingerprints only suggest. */
   private final Value[] linked = new Value[3 * LINKS];
+
+  /** The trait and the model of each link. */
+  private final Noise[] comparedUnder = new Noise[LINKS];
 
   private Memo() {}
 
@@ -40,20 +43,21 @@ final class Memo {
   }
 
   /** The {@link Link} of a value to another, which it does not equal. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
   int compare(Value value, Value leader, Noise noise) {
-    long kind = 2L * noise.trait().ordinal() + (noise.person() ? 2 : 1);
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));
     if (links[at] != value.fingerprint
         || links[at + 1] != leader.fingerprint
-        || links[at + 2] >>> Link.BITS != kind
+        || comparedUnder[at / 3] != noise
         || !value.equals(linked[at])
         || !leader.equals(linked[at + 1])) {
-      links[at + 2] = kind << Link.BITS | noise.trait().compare(value, leader, noise.person());
+      links[at + 2] = noise.trait().compare(value, leader, noise.vocabulary());
+      comparedUnder[at / 3] = noise;
       links[at] = value.fingerprint;
       links[at + 1] = leader.fingerprint;
       linked[at] = value;
       linked[at + 1] = leader;
     }
-    return (int) links[at + 2] & Link.NONE;
+    return (int) links[at + 2];
   }
 }

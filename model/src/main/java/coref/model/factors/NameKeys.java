@@ -5,6 +5,8 @@ import coref.model.factors.Keys.Kind;
 import coref.model.features.Nicknames;
 import coref.model.features.Words;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
@@ -16,6 +18,9 @@ final class NameKeys {
 
   final Weights weights;
   final long wholeKey;
+
+  /** The whole keys of the other names that the mention declares. */
+  final long[] aliasKeys;
 
   /** The sounds of the family name or first word, and of the most telling other word. */
   final long clan;
@@ -62,6 +67,10 @@ final class NameKeys {
     crowded = nats < weights.unique() - CROWDED;
     hopeless = nats < weights.unique() - HOPELESS;
     wholeKey = wholeKey(name, weights);
+    aliasKeys =
+        Stream.iterate(name.alias, Objects::nonNull, alias -> alias.alias)
+            .mapToLong(alias -> wholeKey(alias, weights))
+            .toArray();
   }
 
   /** Alike for either order of a person's names, with or without middle names. */

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public record Noise(
     Trait trait,
-    boolean person,
+    Vocabulary vocabulary,
     long[] first,
     long[] again,
     long[] rivalry,
@@ -101,8 +101,15 @@ public record Noise(
     out.longs(first).longs(again).longs(rivalry).varint(kept).varint(proof).varint(unique);
   }
 
-  static Noise read(Trait trait, boolean person, ByteReader in) {
+  static Noise read(Trait trait, Vocabulary vocabulary, ByteReader in) {
     return new Noise(
-        trait, person, in.longs(), in.longs(), in.longs(), in.varint(), in.varint(), in.varint());
+        trait,
+        vocabulary,
+        in.longs(),
+        in.longs(),
+        in.longs(),
+        in.varint(),
+        in.varint(),
+        in.varint());
   }
 }

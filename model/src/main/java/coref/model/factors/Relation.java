@@ -14,6 +14,8 @@ public enum Relation {
   TYPO,
   /** Two slips. */
   TYPOS,
+  /** A similar word that is a common name in its own right: Liu for Li, Jun for Junyi. */
+  LOOKALIKE,
   /** Alike, but in the way that relatives are too: a word more, the next serial number. */
   VARIANT,
   /** Another family name or brand, as after a marriage or a takeover. */
@@ -30,7 +32,7 @@ public enum Relation {
 
   /** Whether relatives differ in this way. */
   public boolean isRivalry() {
-    return ordinal() >= VARIANT.ordinal();
+    return ordinal() >= LOOKALIKE.ordinal();
   }
 
   Relation worse(Relation other) {

@@ -25,17 +25,14 @@ public enum Trait {
   }
 
   /** Whether two values differ in a way that relatives' do. */
-  public boolean areRivals(Value one, Value other, boolean person) {
-    return !one.equals(other) && Link.relation(compare(one, other, person)).isRivalry();
+  public boolean areRivals(Value one, Value other, Vocabulary vocabulary) {
+    return !one.equals(other) && Link.relation(compare(one, other, vocabulary)).isRivalry();
   }
 
   /** The {@link Link} of a value to another, which it does not equal. */
-  int compare(Value value, Value leader, boolean person) {
+  int compare(Value value, Value leader, Vocabulary vocabulary) {
     return switch (this) {
-      case NAME ->
-          person
-              ? Alignment.comparePersons(value.wording(), leader.wording())
-              : Alignment.compareCompanies(value.wording(), leader.wording());
+      case NAME -> Alignment.compare(value.wording(), leader.wording(), vocabulary);
       case BIRTH_DATE -> Codes.compareDates(value.wording(), leader.wording());
       case IDENTIFIER -> Codes.compareIdentifiers(value.wording(), leader.wording());
       case GENDER, QUALIFIER -> Link.CONFLICT;

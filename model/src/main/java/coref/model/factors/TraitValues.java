@@ -1,5 +1,6 @@
 package coref.model.factors;
 
+import coref.model.factors.Wording.Form;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import coref.model.features.Name;
@@ -25,8 +26,7 @@ public final class TraitValues {
   public static Value of(Trait trait, Features features, Weights weights) {
     Name name = features.name();
     return switch (trait) {
-      case NAME ->
-          weights.person() ? personName(name.words(), weights) : companyName(name, weights);
+      case NAME -> name(features, weights);
       case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
       case IDENTIFIER ->
           features.identifier() == null ? null : identifier(features.identifier(), weights);
@@ -62,10 +62,24 @@ public final class TraitValues {
         : rarity(Marks.WORD, word, weights);
   }
 
+  private static Value name(Features features, Weights weights) {
+    Wording alias = null;
+    for (Name other : features.otherNames()) {
+      alias = wording(other, alias, weights);
+    }
+    return Value.of(wording(features.name(), alias, weights));
+  }
+
+  private static Wording wording(Name name, Wording alias, Weights weights) {
+    return weights.person()
+        ? personName(name.words(), alias, weights)
+        : companyName(name, alias, weights);
+  }
+
   /**
    * Words are not independent, so where the first and last are listed together, they share that.
    */
-  private static Value personName(List<String> words, Weights weights) {
+  private static Wording personName(List<String> words, Wording alias, Weights weights) {
     double[] nats = rarities(words, weights);
     int last = nats.length - 1;
     if (last > 0) {
@@ -76,17 +90,17 @@ public final class TraitValues {
       nats[0] *= scale;
       nats[last] *= scale;
     }
-    return name(words, nats, weights.unique() + SUREST + 1, false);
+    return name(words, nats, weights.unique() + SUREST + 1, Form.PLAIN, alias);
   }
 
   /** The words share the whole's rarity, most of it going to the rarest. */
-  private static Value companyName(Name name, Weights weights) {
+  private static Wording companyName(Name name, Wording alias, Weights weights) {
     List<String> words = name.words();
     double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
     double[] nats = rarities(words, weights);
-    if (Wording.isDescription(words.size(), name.qualifier() != null)) {
+    if (name.descriptive()) {
       // Its rarest words are its least steady ones, so each keeps its own.
-      return name(words, nats, whole, false);
+      return name(words, nats, whole, Form.DESCRIPTIVE, alias);
     }
     double squares = 0;
     for (double rarity : nats) {
@@ -95,7 +109,7 @@ public final class TraitValues {
     for (int i = 0; i < nats.length; i++) {
       nats[i] *= nats[i] * whole / squares;
     }
-    return name(words, nats, whole, name.qualifier() != null);
+    return name(words, nats, whole, name.qualifier() == null ? Form.PLAIN : Form.COMPLETE, alias);
   }
 
   private static double[] rarities(List<String> words, Weights weights) {
@@ -106,16 +120,16 @@ public final class TraitValues {
     return nats;
   }
 
-  private static Value name(List<String> words, double[] nats, double most, boolean complete) {
+  private static Wording name(
+      List<String> words, double[] nats, double most, Form form, Wording alias) {
     int[] units = new int[nats.length];
     int sum = 0;
     for (int i = 0; i < nats.length; i++) {
       units[i] = Value.units(Math.min(most, nats[i]));
       sum += units[i];
     }
-    return Value.of(
-        new Wording(
-            words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), complete));
+    return new Wording(
+        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), form, alias);
   }
 
   private static Value date(String digits, Weights weights) {

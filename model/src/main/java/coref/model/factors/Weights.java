@@ -73,6 +73,7 @@ public record Weights(
 
   public void writeTo(ByteWriter out) {
     out.varint(strangers).signed(against);
+    noise.get(0).vocabulary().writeTo(out);
     noise.forEach(costs -> costs.writeTo(out));
     rarities.writeTo(out);
     out.varint(fields.size());
@@ -82,8 +83,9 @@ public record Weights(
   public static Weights read(ByteReader in, boolean person) {
     long strangers = in.varint();
     long against = in.signed();
+    Vocabulary vocabulary = Vocabulary.read(in, person);
     List<Noise> noise = new ArrayList<>();
-    Trait.ALL.forEach(trait -> noise.add(Noise.read(trait, person, in)));
+    Trait.ALL.forEach(trait -> noise.add(Noise.read(trait, vocabulary, in)));
     Rarities rarities = Rarities.read(in);
     Map<String, FieldWeights> fields = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {

@@ -9,8 +9,9 @@ import java.util.Arrays;
  * The words of a {@link Value} and their weights, and how they are packed.
  *
  * <pre>
- * two bytes  the weight of the whole, doubled, plus one if it is complete
+ * two bytes  the weight of the whole, times four, plus its {@link Form}
  * each word  how many bytes its characters take; those; its weight in one byte
+ * if it has an alias, a zero and then that
  * </pre>
  *
  * <p>Characters are ASCII, and two digits in a row share a byte from 128 up.
@@ -24,6 +25,17 @@ final class Wording {
   private static final int LONGEST = 127;
   private static final int HEAVIEST = 255;
 
+  /** How exact a company's name claims to be. */
+  enum Form {
+    PLAIN,
+    /** A legal form came with it. */
+    COMPLETE,
+    /** See {@link coref.model.features.Name#descriptive}. */
+    DESCRIPTIVE
+  }
+
+  private static final Form[] FORMS = Form.values();
+
   final String[] words;
 
   /** For each word, how unlikely it is that a stranger has it too. */
@@ -32,13 +44,15 @@ final class Wording {
   /** Of the whole, which may be less than its words' sum. */
   final int weight;
 
-  /** Of a company's name: whether a legal form came with it. */
-  final boolean complete;
+  final Form form;
+
+  /** The next of the other names that the mention declares, or null. */
+  final Wording alias;
 
   private int[] letters;
 
   /** Takes the arrays over, and cuts down what would not fit when packed. */
-  Wording(String[] words, int[] weights, int weight, boolean complete) {
+  Wording(String[] words, int[] weights, int weight, Form form, Wording alias) {
     for (int i = 0; i < words.length; i++) {
       words[i] = words[i].length() > LONGEST ? words[i].substring(0, LONGEST) : words[i];
       weights[i] = Math.max(0, Math.min(HEAVIEST, weights[i]));
@@ -46,12 +60,17 @@ final class Wording {
     this.words = words;
     this.weights = weights;
     this.weight = Math.max(0, weight);
-    this.complete = complete;
+    this.form = form;
+    this.alias = alias;
   }
 
   /** A single code, with what it weighs, and what a near one has in common with it. */
   Wording(String code, int weight, int near) {
-    this(new String[] {code}, new int[] {near}, weight, false);
+    this(new String[] {code}, new int[] {near}, weight, Form.PLAIN, null);
+  }
+
+  boolean isComplete() {
+    return form == Form.COMPLETE;
   }
 
   String first() {
@@ -60,15 +79,6 @@ final class Wording {
 
   String last() {
     return words[words.length - 1];
-  }
-
-  /** Whether a company's name is long and has no legal form, as an affiliation. */
-  static boolean isDescription(int words, boolean complete) {
-    return words >= 5 && !complete;
-  }
-
-  boolean isDescription() {
-    return isDescription(words.length, complete);
   }
 
   /** The words without spaces. */
@@ -113,8 +123,8 @@ final class Wording {
 
   byte[] pack() {
     byte[] packed = new byte[HEADER + length() + 2 * words.length];
-    packed[0] = (byte) (weight >> 7);
-    packed[1] = (byte) (weight << 1 | (complete ? 1 : 0));
+    packed[0] = (byte) (weight >> 6);
+    packed[1] = (byte) (weight << 2 | form.ordinal());
     int at = HEADER;
     for (int w = 0; w < words.length; w++) {
       String word = words[w];
@@ -129,14 +139,21 @@ final class Wording {
       packed[start] = (byte) (at - start - 1);
       packed[at++] = (byte) weights[w];
     }
-    return at == packed.length ? packed : Arrays.copyOf(packed, at);
+    if (alias == null) {
+      return at == packed.length ? packed : Arrays.copyOf(packed, at);
+    }
+    byte[] rest = alias.pack();
+    packed = Arrays.copyOf(packed, at + 1 + rest.length);
+    System.arraycopy(rest, 0, packed, at + 1, rest.length);
+    return packed;
   }
 
   static Wording unpack(byte[] packed) {
     String[] words = new String[fullness(packed) >> 16];
     int[] weights = new int[words.length];
     byte[] characters = new byte[2 * packed.length];
-    for (int w = 0, at = HEADER; w < words.length; w++) {
+    int at = HEADER;
+    for (int w = 0; w < words.length; w++) {
       int length = 0;
       for (int left = packed[at++]; left > 0; left--) {
         int c = packed[at++] & 0xff;
@@ -149,17 +166,19 @@ final class Wording {
       words[w] = new String(characters, 0, length, ISO_8859_1);
       weights[w] = packed[at++] & 0xff;
     }
-    return new Wording(words, weights, weight(packed), (packed[1] & 1) == 1);
+    Wording alias =
+        at == packed.length ? null : unpack(Arrays.copyOfRange(packed, at + 1, packed.length));
+    return new Wording(words, weights, weight(packed), FORMS[packed[1] & 3], alias);
   }
 
   static int weight(byte[] packed) {
-    return (packed[0] & 0xff) << 7 | (packed[1] & 0xff) >> 1;
+    return (packed[0] & 0xff) << 6 | (packed[1] & 0xff) >> 2;
   }
 
   /** Higher for more words, then for longer ones, then for a complete name. */
   static int fullness(byte[] packed) {
     int words = 0;
-    for (int at = HEADER; at < packed.length; at += (packed[at] & LONGEST) + 2) {
+    for (int at = HEADER; at < packed.length && packed[at] != 0; at += (packed[at] & LONGEST) + 2) {
       words++;
     }
     return words << 16 | packed.length << 1 | (packed[1] & 1);

@@ -10,19 +10,24 @@ import java.util.Set;
 /**
  * All that the model sees of a mention. What a mention does not give is null.
  *
+ * @param otherNames the former names and aliases that it declares
  * @param birthDate as yyyy, yyyymm or yyyymmdd
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
  */
 public record Features(
-    Name name, String birthDate, String identifier, String gender, List<Field> fields) {
+    Name name,
+    List<Name> otherNames,
+    String birthDate,
+    String identifier,
+    String gender,
+    List<Field> fields) {
   private static final int MOST_FIELDS = 48;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
   /** What registers enter when a date is not known. */
-  private static final Set<String> NO_DATES =
-      Set.of("1900", "190001", "19000101", "00010101", "99991231");
+  private static final Set<String> NO_DATES = Set.of("1900", "190001", "19000101");
 
   public static Features of(Mention mention) {
     boolean person = mention.type() == Mention.Type.PERSON;
@@ -38,9 +43,8 @@ public record Features(
       if (isBlank(value)) {
         continue;
       }
-      String date = person && key.equals("birth_date") ? Dates.digits(value) : null;
-      if (date != null) {
-        birthDate = date;
+      if (person && key.equals("birth_date")) {
+        birthDate = Dates.digits(value);
       } else if (key.equals("identifier")) {
         identifier = identifier(value);
       } else if (person && key.equals("gender")) {
@@ -51,19 +55,22 @@ public record Features(
     }
     if (mention.context() != null) {
       addIfAny(reader.context(mention.context(), name), fields);
-      birthDate = person && birthDate == null ? Statements.birthDate(mention.context()) : birthDate;
-      String stated = identifier == null ? Statements.identifier(mention.context(), person) : null;
+      birthDate =
+          person && birthDate == null ? Statements.birthDate(mention.context(), name) : birthDate;
+      String stated =
+          identifier == null ? Statements.identifier(mention.context(), name, person) : null;
       identifier = stated == null ? identifier : identifier(stated);
     }
     return new Features(
         name,
+        DeclaredNames.others(mention, name),
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
         identifier,
         gender,
         fields);
   }
 
-  private static boolean isBlank(String value) {
+  static boolean isBlank(String value) {
     return value.isEmpty()
         || (value.length() < 8
             && "nNuU".indexOf(value.charAt(0)) >= 0

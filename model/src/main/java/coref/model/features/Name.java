@@ -4,6 +4,7 @@ import coref.model.Hashes;
 import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -17,10 +18,15 @@ import java.util.stream.IntStream;
  * @param words at least one; of a person, the family name last as far as the spelling shows
  * @param qualifier a person's generation or a company's legal form, or null
  * @param gender what a title tells, or null
+ * @param descriptive whether it lists a unit, an institution and a place, as an affiliation does,
+ *     and has no legal form. Each writer of such a name adds and drops parts
  */
-public record Name(List<String> words, String qualifier, String gender) {
+public record Name(List<String> words, String qualifier, String gender, boolean descriptive) {
   /** More words than this are ignored. */
   public static final int MOST_WORDS = 24;
+
+  /** Fewer words are a name that is turned round, or has its town after it. */
+  private static final int MIN_DESCRIPTION = 4;
 
   /** Up to four words in capitals, the last no mere initials, before one that is not. */
   private static final Pattern CAPITALS_FIRST =
@@ -33,18 +39,19 @@ public record Name(List<String> words, String qualifier, String gender) {
   private static final Map<String, String> FILLERS = WordList.labelled("fillers.txt");
   private static final Map<String, String> GENERATIONS = WordList.synonyms("generations.txt");
   private static final Map<String, String> FORMS = WordList.synonyms("legal-forms.txt");
+  private static final Map<String, String> FORM_PLACES = WordList.labelled("legal-form-places.txt");
   private static final Map<String, String> ABBREVIATIONS = WordList.synonyms("abbreviations.txt");
   private static final Map<String, List<List<String>>> FORM_PHRASES =
       FORMS.keySet().stream()
           .filter(form -> form.contains("_"))
-          .sorted()
+          .sorted(Comparator.reverseOrder()) // A phrase comes before its own beginning.
           .map(form -> List.of(form.split("_")))
           .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
 
   public static Name of(Mention mention) {
     return mention.type() == Mention.Type.PERSON
-        ? ofPerson(mention.name())
-        : ofCompany(mention.name());
+        ? ofPerson(DeclaredNames.main(mention))
+        : ofCompany(DeclaredNames.main(mention));
   }
 
   /** The word that relatives, or the companies of a group, have in common. */
@@ -70,7 +77,7 @@ public record Name(List<String> words, String qualifier, String gender) {
         words.add(word);
       }
     }
-    return new Name(orElse(words, text), generation, gender);
+    return new Name(orElse(words, text), generation, gender, false);
   }
 
   private static List<String> givenFirst(String text) {
@@ -110,13 +117,24 @@ public record Name(List<String> words, String qualifier, String gender) {
     // In "Thales B.V., Hengelo" the town is no part of the name.
     int comma = text.indexOf(',');
     Name before = comma < 0 ? null : ofCompanyWords(text.substring(0, comma));
-    return before != null && before.qualifier != null ? before : withoutRemark(text);
+    if (before == null || before.qualifier == null) {
+      Name whole = withoutRemark(text);
+      boolean listsParts =
+          before != null && whole.qualifier == null && whole.words.size() >= MIN_DESCRIPTION;
+      return listsParts ? new Name(whole.words, null, null, true) : whole;
+    }
+    return before;
   }
 
-  /** "Thales B.V. (NL)" ends at its legal form, and "Thales Corp. (UK) Ltd" does not. */
+  /**
+   * "Thales B.V. (NL)" and "Thales B.V. - Den Haag" end at their legal form. "Thales Corp. (UK)
+   * Ltd" and "Apex Funds plc - Euro Bond Fund" do not.
+   */
   private static Name withoutRemark(String text) {
     int remark = Math.max(text.indexOf('('), text.indexOf(" - "));
-    if (remark > 0 && companiesIn(text.substring(remark)) == 0) {
+    if (remark > 0
+        && (text.charAt(remark) == '(' || Words.of(text.substring(remark), 3).size() < 3)
+        && companiesIn(text.substring(remark)) == 0) {
       Name before = ofCompanyWords(text.substring(0, remark));
       if (before.qualifier != null) {
         return before;
@@ -137,14 +155,21 @@ public record Name(List<String> words, String qualifier, String gender) {
         i += phrase.size() - 1;
       }
       word = i > 0 && i == all.size() - 1 ? mendForm(word) : word;
-      // "AB Foods" begins with a name; "OOO Vostok" and "NV Philips" begin with a form.
-      if (FORMS.containsKey(word) && (i > 0 || word.length() > 2 || word.equals("nv"))) {
+      if (phrase != null || isForm(word, i == 0, i == all.size() - 1)) {
         form = FORMS.get(word);
       } else if (!FILLERS.containsKey(word)) {
         words.add(ABBREVIATIONS.getOrDefault(word, word));
       }
     }
-    return new Name(orElse(words, text), form, null);
+    return new Name(orElse(words, text), form, null, false);
+  }
+
+  /** "SAS Institute" begins with a name, and "OOO Vostok" with a form. */
+  private static boolean isForm(String word, boolean first, boolean last) {
+    return FORMS.containsKey(word)
+        && (first
+            ? "first".equals(FORM_PLACES.get(word))
+            : last || !"last".equals(FORM_PLACES.get(word)));
   }
 
   /** The legal form of several words that begins here, or null. */
@@ -167,7 +192,8 @@ public record Name(List<String> words, String qualifier, String gender) {
     return IntStream.range(0, words.size())
         .filter(
             i ->
-                FORMS.containsKey(words.get(i)) && (i == 0 || !FORMS.containsKey(words.get(i - 1))))
+                isForm(words.get(i), false, false)
+                    && (i == 0 || !FORMS.containsKey(words.get(i - 1))))
         .count();
   }
 

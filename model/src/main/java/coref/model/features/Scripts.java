@@ -87,6 +87,10 @@ final class Scripts {
     return c < 0x80 ? c >= 'a' && c <= 'z' : UCharacter.isULowercase(c);
   }
 
+  static boolean isUpperCase(char c) {
+    return c < 0x80 ? c >= 'A' && c <= 'Z' : UCharacter.isUUppercase(c);
+  }
+
   /** Whether this is a script of syllables, written without spaces and family name first. */
   static boolean isSyllable(int codePoint) {
     if (codePoint < FIRST_NON_LATIN) {

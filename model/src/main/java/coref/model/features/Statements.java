@@ -1,18 +1,25 @@
 package coref.model.features;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Finds a date of birth or an identifier that a context states, in the set phrases of English
  * notices. As mere words they could only speak for a match, and never against one.
+ *
+ * <p>A fact belongs to whoever was named last before it. If that may be someone else it is left
+ * out, which loses less than a wrong fact would.
  */
 final class Statements {
   private static final List<String> BIRTH_CUES =
       List.of("born", "Born", "date of birth", "Date of birth", "DOB");
   private static final Pattern DATE =
-      Pattern.compile("(?: on| in|:)? ((?:\\w+[ ,./-]{1,2}){0,2}?\\d{4}(?:-\\d\\d){0,2})");
+      Pattern.compile(
+          "(?: on| in|:)? ((?:(?![Ii]n )\\w+[ ,./-]{1,2}){0,2}?\\d{4}(?:-\\d\\d){0,2})");
 
   private static final List<String> IDENTIFIER_CUES =
       List.of("number", "Number", "registered as", "company no", "Company No");
@@ -21,8 +28,8 @@ final class Statements {
   private static final Pattern CODE =
       Pattern.compile("[.:]? ((?=[A-Z]{0,3}\\d)[A-Z\\d]{2,20}[ -]?\\d{3,20}[A-Z]?)(?!\\w)");
 
-  /** How many characters before an identifier may tell whose it is. */
-  private static final int NEARBY = 1000;
+  /** How many characters before a fact may tell whose it is. */
+  private static final int NEARBY = 300;
 
   private static final List<String> OTHER_NUMBERS =
       List.of("phone", "fax", "case", "claim", "reference", "account");
@@ -31,43 +38,99 @@ final class Statements {
       Pattern.compile(
           "(?i)(company|registration|registered) n\\w+\\W*$|(director|secretary|officer|shares) (of|in) ");
 
+  private static final Map<String, String> OTHERS = WordList.labelled("others.txt");
+
+  /** A name after one of these is that of a place or an employer. */
+  private static final Set<String> PREPOSITIONS = Set.of("of", "in", "at", "from", "for");
+
   private Statements() {}
 
   /** As {@link Dates#digits}, or null. */
-  static String birthDate(String text) {
-    String date = after(BIRTH_CUES, DATE, text);
-    return date == null ? null : Dates.digits(date);
-  }
-
-  /**
-   * As written; null if there is none, or it may be that of another company that the text names.
-   */
-  static String identifier(String text, boolean person) {
-    String code = after(IDENTIFIER_CUES, CODE, text);
-    if (code == null || code.length() < 6) {
-      return null;
+  static String birthDate(String text, Name name) {
+    for (Matcher date : after(BIRTH_CUES, DATE, text)) {
+      if (!namesAnother(before(date, text), name, true)) {
+        return Dates.digits(date.group(1));
+      }
     }
-    int at = text.indexOf(code);
-    String before = text.substring(Math.max(0, at - NEARBY), at);
-    boolean another =
-        person
-            ? Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find()
-            : Name.companiesIn(before) > 1;
-    return another ? null : code;
+    return null;
   }
 
-  /** Looks for the cue first, which is much faster than trying a pattern at every place. */
-  private static String after(List<String> cues, Pattern pattern, String text) {
+  /** As written, or null. */
+  static String identifier(String text, Name name, boolean person) {
+    for (Matcher code : after(IDENTIFIER_CUES, CODE, text)) {
+      String before = before(code, text);
+      boolean ofACompany =
+          person && (Name.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find());
+      if (code.group(1).length() >= 6 && !ofACompany && !namesAnother(before, name, person)) {
+        return code.group(1);
+      }
+    }
+    return null;
+  }
+
+  private static String before(Matcher fact, String text) {
+    return text.substring(Math.max(0, fact.start(1) - NEARBY), fact.start(1));
+  }
+
+  /** Whether the last one that a text names is not the bearer of this name. Reads it backwards. */
+  private static boolean namesAnother(String text, Name name, boolean person) {
+    String[] words = text.split(" ");
+    for (int end = words.length; end > 0; ) {
+      int start = startOfName(words, end);
+      if (start < end) {
+        String phrase = String.join(" ", List.of(words).subList(start, end));
+        Name named = person ? Name.ofPerson(phrase) : Name.ofCompany(phrase);
+        if (name.words().containsAll(named.words())) {
+          // A part of the name may be a relative's too, so only the whole ends the search.
+          if (named.words().size() == name.words().size()) {
+            return false;
+          }
+        } else if (person ? isPerson(words, start, end) : named.qualifier() != null) {
+          return true;
+        }
+      } else if ((person ? "person" : "company").equals(OTHERS.get(Words.joined(words[--start])))) {
+        return true;
+      }
+      end = start;
+    }
+    return false;
+  }
+
+  /** Where the words with capitals begin that end here. A comma or a bracket parts two names. */
+  private static int startOfName(String[] words, int end) {
+    int start = end;
+    while (start > 0
+        && isCapitalized(words[start - 1])
+        && (start == end || !(words[start - 1].endsWith(",") || words[start].startsWith("(")))) {
+      start--;
+    }
+    return start;
+  }
+
+  private static boolean isCapitalized(String word) {
+    return !word.isEmpty() && (Scripts.isUpperCase(word.charAt(0)) || word.equals("&"));
+  }
+
+  private static boolean isPerson(String[] words, int start, int end) {
+    return end - start > 1
+        && !Words.hasDigit(words[end - 1])
+        && (start == 0
+            || !(PREPOSITIONS.contains(words[start - 1]) || Words.hasDigit(words[start - 1])));
+  }
+
+  /** Looks for the cues first, which is much faster than trying a pattern at every place. */
+  private static List<Matcher> after(List<String> cues, Pattern pattern, String text) {
+    List<Matcher> found = new ArrayList<>(0);
     for (String cue : cues) {
       int at = text.indexOf(cue);
       if (at >= 0 && beginsPhrase(text, at)) {
         Matcher matcher = pattern.matcher(text).region(at + cue.length(), text.length());
         if (matcher.lookingAt()) {
-          return matcher.group(1);
+          found.add(matcher);
         }
       }
     }
-    return null;
+    return found;
   }
 
   /** Neither "stubborn" nor "telephone number". */

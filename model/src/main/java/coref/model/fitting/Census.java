@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class Census {
   /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
-  private static final int LISTED = 3;
+  static final int LISTED = 3;
 
   /** A field's number is a bit of a long. */
   private static final int MOST_KEYS = 50;

@@ -4,6 +4,7 @@ import coref.model.factors.FieldValues;
 import coref.model.factors.Noise;
 import coref.model.factors.Relation;
 import coref.model.factors.Trait;
+import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;
@@ -29,7 +30,7 @@ final class Costs {
 
   private static final double RIVALRY = 2;
 
-  /** For a family name where the given name agrees, which tells little. */
+  /** For a lookalike, or a family name where the given name agrees: neither is a relative's. */
   private static final double MINOR = 0.3;
 
   /** A legal form tells less still: companies change theirs, and clerks guess. */
@@ -39,6 +40,7 @@ final class Costs {
   private static final int MENTIONS_TO_WEIGH = 2000;
 
   private final Weights weights;
+  private final Vocabulary vocabulary;
   private final Lookalikes lookalikes;
 
   /** In nats: what a mention can earn from a relative, and from any large entity. */
@@ -49,7 +51,8 @@ final class Costs {
   /** How far the corpus lacks the dates and identifiers that can prove a renaming. */
   private final double unproven;
 
-  Costs(List<Observation> sample, Weights weights) {
+  Costs(List<Observation> sample, Vocabulary vocabulary, Weights weights) {
+    this.vocabulary = vocabulary;
     this.weights = weights;
     lookalikes = Lookalikes.of(sample, weights);
     List<Features> some =
@@ -89,7 +92,9 @@ final class Costs {
           Fit.score(
               relation == Relation.CONFLICT
                   ? conflict
-                  : relation == Relation.RENAMING ? unproven * conflict : 0);
+                  : relation == Relation.RENAMING || relation == Relation.LOOKALIKE
+                      ? unproven * conflict
+                      : 0);
       rivalry[r] =
           relation == Relation.SPELLING || relation == Relation.CONFLICT
               ? 0
@@ -98,7 +103,7 @@ final class Costs {
     long proof = trait == Trait.IDENTIFIER ? Fit.score(PROOF * importance) : 0;
     return new Noise(
         trait,
-        weights.person(),
+        vocabulary,
         first,
         again,
         rivalry,
@@ -115,7 +120,9 @@ final class Costs {
   }
 
   private double surcharge(Relation relation) {
-    double share = relation == Relation.RENAMING && weights.person() ? MINOR : 1;
+    boolean minor =
+        relation == Relation.LOOKALIKE || (relation == Relation.RENAMING && weights.person());
+    double share = minor ? MINOR : 1;
     return relation.isRivalry() ? share * Math.max(fromRelatives, byChance) : 0;
   }
 }

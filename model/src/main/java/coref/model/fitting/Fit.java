@@ -5,6 +5,7 @@ import coref.model.Model;
 import coref.model.factors.FieldWeights;
 import coref.model.factors.Marks;
 import coref.model.factors.Noise;
+import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.ArrayList;
@@ -75,7 +76,8 @@ public final class Fit {
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
     Series.list(observations, population, census.rarities());
     Namesakes.list(entities, population, soFar);
-    List<Noise> noise = NoiseFit.estimate(observations, examples, soFar);
+    Vocabulary vocabulary = VocabularyFit.estimate(entities, soFar);
+    List<Noise> noise = NoiseFit.estimate(observations, examples, vocabulary, soFar);
     return new Weights(person, strangers, against, noise, census.rarities(), fields);
   }
 

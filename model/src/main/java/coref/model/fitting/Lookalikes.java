@@ -4,6 +4,7 @@ import coref.model.Hashes;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
+import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;
@@ -107,7 +108,7 @@ record Lookalikes(double strictness, double identifying) {
       boolean byWhole = false;
       for (Field field : one.fields()) {
         for (long token : field.tokens()) {
-          if (weights.rarities().get(token, Double.MAX_VALUE) > RARE * weights.unique()) {
+          if (isRare(token, weights)) {
             Features last = lastHolder.put(Hashes.of(clan, token), one);
             if (last != null && (Field.isWhole(token) || !byWhole)) {
               other = last;
@@ -122,9 +123,13 @@ record Lookalikes(double strictness, double identifying) {
     }
   }
 
+  static boolean isRare(long token, Weights weights) {
+    return weights.rarities().get(token, Double.MAX_VALUE) > RARE * weights.unique();
+  }
+
   private static boolean differ(Trait trait, Features one, Features other, Weights weights) {
     Value mine = TraitValues.of(trait, one, weights);
     Value theirs = TraitValues.of(trait, other, weights);
-    return trait.areRivals(mine, theirs, weights.person());
+    return trait.areRivals(mine, theirs, Vocabulary.empty(weights.person()));
   }
 }

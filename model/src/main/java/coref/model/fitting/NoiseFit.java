@@ -6,6 +6,7 @@ import coref.model.factors.Slot;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
+import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import java.util.List;
 
@@ -21,8 +22,11 @@ final class NoiseFit {
 
   /** By trait. */
   static List<Noise> estimate(
-      List<Observation> sample, List<List<Observation>> examples, Weights weights) {
-    Costs costs = new Costs(sample, weights);
+      List<Observation> sample,
+      List<List<Observation>> examples,
+      Vocabulary vocabulary,
+      Weights weights) {
+    Costs costs = new Costs(sample, vocabulary, weights);
     return Trait.ALL.stream().map(trait -> estimate(trait, examples, costs, weights)).toList();
   }
 

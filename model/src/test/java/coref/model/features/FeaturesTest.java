@@ -9,6 +9,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeaturesTest {
+  private static final Name MARIA = Name.ofPerson("Maria Okafor");
+  private static final Name ZENITH = Name.ofCompany("Zenith Ltd");
+
   @Test
   void anItemIsTheSameAloneAndInAList() {
     long alone = new FieldReader().attribute("classes", "H04B").tokens()[0];
@@ -25,7 +28,8 @@ class FeaturesTest {
   /** If either were quadratic, one such mention would hold an epoch up for hours. */
   @Test
   void aMegabyteOfDigitsOrOfLoneLettersIsReadInPassing() {
-    assertThat(Statements.identifier("number " + "1".repeat(1 << 20) + "a", false)).isNull();
+    assertThat(Statements.identifier("number " + "1".repeat(1 << 20) + "a", ZENITH, false))
+        .isNull();
     assertThat(Name.ofCompany("Apex Ltd (" + "a ".repeat(1 << 19)).words()).containsExactly("apex");
   }
 
@@ -49,6 +53,25 @@ class FeaturesTest {
           1971-04-00     | 197104
           1971           | 1971
           spring         |
+          09041971       | 19710409
+          04291971       | 19710429
+          19041971       | 19710419
+          041971         | 197104
+          09APR1971      | 19710409
+          9.IV.1971      | 19710409
+          9/4/71         | 19710409
+          9 de abril de 1971    | 19710409
+          9 апреля 1971 г.      | 19710409
+          1971年4月9日           | 19710409
+          1971-04-09T00:00:00Z  | 19710409
+          circa 1971     | 1971
+          1971 to 1973   | 1971
+          00/00/1971     | 1971
+          19719999       | 1971
+          0000-00-00     |
+          00/00/00       |
+          9999-99-99     |
+          0001-01-01     |
           """)
   void datesAreReadInTheUsualLayouts(String text, String digits) {
     assertThat(Dates.digits(text)).isEqualTo(digits);
@@ -65,9 +88,13 @@ class FeaturesTest {
           born in 1971 at 12 High Street          | 1971
           born in Leeds. In 1990 she              |
           a stubborn 1971 campaign                |
+          Maria Okafor, of New York, born 1971    | 1971
+          her son David and Maria Okafor (born 1971)       | 1971
+          Maria Okafor and her son David, born 3 May 1999  |
+          Maria Okafor met David Okafor, born 3 May 1999   |
           """)
   void aDateOfBirthIsFoundInText(String text, String digits) {
-    assertThat(Statements.birthDate(text)).isEqualTo(digits);
+    assertThat(Statements.birthDate(text, MARIA)).isEqualTo(digits);
   }
 
   @ParameterizedTest
@@ -79,9 +106,12 @@ class FeaturesTest {
           Company No. 01234567, in liquidation          | 01234567
           Telephone number 01132 496000                 |
           a number of 120000 shares                     |
+          Nadir Ltd sued Zenith Ltd (number 01234567)   | 01234567
+          sued Zenith Holdings Ltd (number 01234567)    |
+          a subsidiary of Nadir (number 01234567)       |
           """)
   void anIdentifierIsFoundInText(String text, String code) {
-    assertThat(Statements.identifier(text, false)).isEqualTo(code);
+    assertThat(Statements.identifier(text, ZENITH, false)).isEqualTo(code);
   }
 
   @ParameterizedTest
@@ -95,14 +125,15 @@ class FeaturesTest {
           signed for Zenith, company number 01234567           |
           """)
   void aPersonDoesNotTakeACompanysIdentifier(String text, String code) {
-    assertThat(Statements.identifier(text, true)).isEqualTo(code);
+    assertThat(Statements.identifier(text, MARIA, true)).isEqualTo(code);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
   void aGenerationIsNoPartOfTheName(String text) {
-    assertThat(Name.ofPerson(text)).isEqualTo(new Name(List.of("john", "smith"), "jr", null));
+    assertThat(Name.ofPerson(text))
+        .isEqualTo(new Name(List.of("john", "smith"), "jr", null, false));
   }
 
   @ParameterizedTest

@@ -1,0 +1,91 @@
+package coref.model.features;
+
+import coref.model.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Finds the other names that a mention declares: "Apex Ltd (formerly Nadir Ltd)", "née Jones". */
+final class DeclaredNames {
+  private static final int MAX_NAMES = 4;
+
+  private static final Set<String> KEYS =
+      Set.of(
+          "alias",
+          "aliases",
+          "aka",
+          "also_known_as",
+          "other_name",
+          "other_names",
+          "former_name",
+          "former_names",
+          "previous_name",
+          "previous_names",
+          "trading_name",
+          "dba",
+          "maiden_name");
+
+  private static final Pattern MARKER =
+      Pattern.compile(
+          "(?i)[ (\\[](?=[adfgnptv])(?:([n][eéÉ]e|geb\\.)|[afn][./]?k[./]?a|d[./]?b[./]?a|t/a"
+              + "|(?:formerly|previously)(?: known as)?|(?:also|now) known as|trading as"
+              + "|doing business as|alias|vormals|anciennement)[.:)]* ");
+
+  private DeclaredNames() {}
+
+  /** The mention's name without the others that it declares. */
+  static String main(Mention mention) {
+    Matcher marker = marker(mention);
+    return marker == null ? mention.name() : mention.name().substring(0, marker.start());
+  }
+
+  /** The other names, from the mention's name and its attributes. */
+  static List<Name> others(Mention mention, Name main) {
+    List<Name> names = new ArrayList<>(0);
+    Matcher marker = marker(mention);
+    if (marker != null) {
+      String rest = mention.name().substring(marker.end());
+      for (String name : MARKER.split(rest, MAX_NAMES)) {
+        add(name, marker.group(1) != null, mention.type(), main, names);
+      }
+    }
+    mention
+        .attrs()
+        .forEach(
+            (key, value) -> {
+              String canonical = AttributeKeys.canonical(key);
+              if (KEYS.contains(canonical) && !Features.isBlank(value)) {
+                for (String name : value.split(";", MAX_NAMES + 1)) {
+                  add(name, canonical.equals("maiden_name"), mention.type(), main, names);
+                }
+              }
+            });
+    return names;
+  }
+
+  /** Null if there is none. After a person's first word it is a name, as Aka and Nee can be. */
+  private static Matcher marker(Mention mention) {
+    String text = mention.name();
+    int from = mention.type() == Mention.Type.PERSON ? text.indexOf(' ') + 1 : 1;
+    Matcher marker = MARKER.matcher(text);
+    return from > 0 && from < text.length() && marker.find(from) ? marker : null;
+  }
+
+  private static void add(
+      String text, boolean maiden, Mention.Type type, Name main, List<Name> names) {
+    if (names.size() == MAX_NAMES || Words.joined(text).isEmpty()) {
+      return;
+    }
+    Name name = type == Mention.Type.PERSON ? Name.ofPerson(text) : Name.ofCompany(text);
+    if (maiden && name.words().size() == 1) {
+      List<String> words = new ArrayList<>(main.words());
+      words.set(words.size() - 1, name.words().get(0));
+      name = new Name(words, null, null, false);
+    }
+    if (!name.words().equals(main.words())) {
+      names.add(name);
+    }
+  }
+}
