@@ -38,6 +38,11 @@ public final class Sealing {
     return parts.size() <= MOST_PARTS && sealed <= MOST_SUB_ENTITIES;
   }
 
+  /** Whether there was no room for another sub-entity, so that one may hold unrelated mentions. */
+  public static boolean isFull(List<Part> parts) {
+    return parts.stream().filter(Part::isSealed).count() >= MOST_SUB_ENTITIES;
+  }
+
   /**
    * The parts to store for the entity. It takes over the summaries of those that were sealed.
    *

@@ -16,6 +16,8 @@ final class Channels {
   static final int PAGE_MOVES = 11;
   static final int REVIVALS = 12;
   static final int USES = 13;
+  static final int PAGES_TO_UNSEAL = 14;
+  static final int MENTIONS_TO_UNSEAL = 15;
   static final int LIFTED = 22;
   static final int ESCORTS = 23;
 

@@ -33,6 +33,9 @@ public final class Counts {
   /** Mentions whose entity left its home for a round. */
   public static final String MOVED_MENTIONS = "moved_mentions";
 
+  /** Sealed mentions that were marked to be sampled again, one by one. */
+  public static final String UNSEALED = "unsealed";
+
   /** The change in the number of mentions of companies. */
   static final String COMPANIES = "companies";
 

@@ -17,6 +17,7 @@ import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +33,8 @@ import java.util.List;
  * keeps the id alive. The others start afresh like new ones, and find it again by their edges.
  *
  * <p>After the model's {@link CommonValues} have changed, each old mention that holds one of them
- * is treated as revised. Finding those takes a scan of all mentions.
+ * is treated as revised. Finding those takes a scan of all mentions. So is each mention that {@link
+ * Unsealing} has marked.
  *
  * @param storedUnder the address of the model under which the entities were stored
  */
@@ -58,18 +60,22 @@ record Dispatch(Context context, String storedUnder) implements Stage {
           }
           return true;
         });
+    LongSortedSet again = Unsealing.marked(shard);
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(
           Tables.MENTIONS,
           (handle, row) -> {
-            if (shard.get(Tables.CHANGES, handle) == null) {
-              Mention mention = Lookup.mentionOf(row);
-              if (model.commonValues().differsFor(mention, former.commonValues())) {
-                departures.revise(handle, former.summarize(mention), model.summarize(mention));
-              }
+            if (model.commonValues().differsFor(Lookup.mentionOf(row), former.commonValues())) {
+              again.add(handle);
             }
             return true;
           });
+    }
+    for (long handle : again) {
+      if (shard.get(Tables.CHANGES, handle) == null) {
+        Mention mention = lookup.mention(handle);
+        departures.revise(handle, former.summarize(mention), model.summarize(mention));
+      }
     }
     long[] homes = homes(departures.arrivals, shard.sharding());
     for (int i = 0; i < homes.length; i++) {

@@ -7,6 +7,7 @@ import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Fitted;
+import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Pipeline;
 import coref.inference.stage.Stage;
@@ -18,6 +19,9 @@ import java.util.List;
 public final class Distributor {
   /** The new resolution, the whole epoch's {@link Counts}, and those of each round. */
   public record Outcome(Resolution resolution, Tally totals, List<Tally> rounds) {}
+
+  /** Of the mentions of an epoch. */
+  private static final double NOTABLE_SHARE = 0.02;
 
   private final Models models;
   private final Settings settings;
@@ -78,11 +82,10 @@ public final class Distributor {
     }
     boolean refitted = !storedUnder.equals(known);
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
+    Slice review = refitting.review(state);
     List<Tally> rounds =
         Rounds.search(
-            workers,
-            context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING),
-            refitting.review(state));
+            workers, context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING), review);
     rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
@@ -91,7 +94,8 @@ public final class Distributor {
       state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
     }
 
-    long restless = totals.get(Counts.RESTLESS);
+    long restless =
+        totals.get(Counts.RESTLESS) + (isWorthUnsealingNow(totals, previous, review) ? 1 : 0);
     Resolution resolution =
         new Resolution(
             epoch,
@@ -108,6 +112,20 @@ public final class Distributor {
             previous.decisions() + totals.get(Decisions.STANDING),
             previous.contradicted() + totals.get(Decisions.CONTRADICTED));
     return new Outcome(resolution, totals, rounds);
+  }
+
+  /**
+   * Whether the mentions that were marked for {@link Unsealing} call for an epoch of their own. A
+   * large day always marks a few, which wait for the next mentions. So do those of an idle epoch,
+   * or an entity that comes together again would keep the service busy for ever.
+   */
+  private static boolean isWorthUnsealingNow(Tally totals, Resolution previous, Slice review) {
+    long marked = totals.get(Counts.UNSEALED);
+    long read = totals.get(Read.READ);
+    return marked > 0
+        && (review != null
+            || read > previous.mentions()
+            || (read > 0 && marked >= NOTABLE_SHARE * read));
   }
 
   private Context context(long epoch, State state) {

@@ -32,6 +32,7 @@ record Gather(Context context, Slice review) implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
     Long2ObjectMap<LongPredicate> restless = restless(shard);
+    Unsealing.clear(shard);
     mail.byKey(
         Channels.REVISIONS,
         Revision::read,
@@ -86,9 +87,12 @@ record Gather(Context context, Slice review) implements Stage {
         Sampler::reconsiderAll);
   }
 
-  private static void revisit(long id, LongPredicate probes, Owner owner) {
+  private void revisit(long id, LongPredicate probes, Owner owner) {
     StoredEntity entity = owner.load(id);
     if (entity != null) { // A decision may have retired it after it was left restless.
+      if (review != null && Unsealing.isDoubtfulAfterRefit(entity.parts())) {
+        owner.unseal(entity.parts());
+      }
       owner.sample(SuperEntity.of(id, List.of(entity), probes), Sampler::reconsiderAll);
     }
   }

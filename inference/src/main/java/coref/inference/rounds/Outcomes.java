@@ -51,6 +51,7 @@ final class Outcomes {
     applyEntities(lookup.tables(), shard, mail);
     mail.each(Channels.REVIVALS, (entity, in) -> shard.delete(Tables.REDIRECTS, entity));
     applyPages(lookup, shard, mail);
+    Unsealing.apply(lookup, shard, mail);
     mail.byKey(
         Channels.ASSIGNMENTS,
         ByteReader::bytes,

@@ -40,6 +40,7 @@ final class Owner {
   private long gain;
   private long entitiesMade;
   private long pagesMoved;
+  private long unsealed;
 
   /**
    * Entities that are sampled together.
@@ -109,10 +110,18 @@ final class Owner {
     record(group, group.start);
   }
 
+  /** Has the next epoch sample the sealed mentions among these one by one. */
+  void unseal(List<Part> parts) {
+    long marked = Unsealing.mark(parts, mail);
+    unsealed += marked;
+    pagesMoved += Long.signum(marked); // Like a move, a mark takes a stage to reach the mentions.
+  }
+
   void report(Tally tally) {
     tally.add(Counts.GAIN, gain);
     tally.add(Counts.ENTITIES, entitiesMade);
     tally.add(Counts.PAGES_MOVED, pagesMoved);
+    tally.add(Counts.UNSEALED, unsealed);
     Counts.add(effort, tally);
   }
 
@@ -167,6 +176,9 @@ final class Owner {
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
     boolean published = forebear == null ? revived != Ids.NONE : forebear.published();
     store(id, StoredEntity.row(sealed, whole.summary(), absorbed, published, context.epoch()));
+    if (isNewlyDivided(forebear, whole) && Unsealing.hidesContradictions(sealed)) {
+      unseal(sealed);
+    }
     Postings postings = postings(id, group.host);
     if (forebear != null) {
       postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
@@ -175,6 +187,17 @@ final class Owner {
     } else {
       postings.update(List.of(), sealed, ALL_KEYS, Curiosity.ALL);
     }
+  }
+
+  /**
+   * Whether contradictions have passed a power of two in an entity that the sampler did not see
+   * mention by mention. So one that is rightly whole is seldom tried again.
+   */
+  private boolean isNewlyDivided(StoredEntity before, Whole after) {
+    return !context.rescoring()
+        && before != null
+        && after.summary().size() > after.parts().size()
+        && Long.highestOneBit(after.summary().dissent()) > before.summary().dissent();
   }
 
   /** Takes the id that the parts are owed out of the list, if an earlier stage retired one. */

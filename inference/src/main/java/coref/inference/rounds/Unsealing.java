@@ -1,0 +1,92 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Sealing;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Members.Page;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Table;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Lets the search take a sealed entity apart. The sampler moves a sealed sub-entity only as a
+ * whole, so it cannot separate the strangers inside one. Their owner marks such mentions, and the
+ * next epoch's {@link Dispatch} treats them as revised: each starts alone again. The marks travel
+ * with a round's {@link Outcomes}, and need no stage of their own.
+ */
+final class Unsealing {
+  /** The handles of the marked mentions. */
+  private static final Table MARKED = new Table(15, "unsealing", Table.Kind.PACKED);
+
+  /** For one entity at a time, since its home is sent each of them. */
+  private static final int MAX_MENTIONS = 1 << 16;
+
+  /** Slips of the pen contradict fewer than one in so many mentions, and fewer than so many. */
+  private static final int SLIPS = 8;
+
+  private Unsealing() {}
+
+  /** Whether many of the mentions contradict the sub-entity that they are sealed in. */
+  static boolean hidesContradictions(List<Part> parts) {
+    long hidden = parts.stream().mapToLong(part -> part.summary().dissent()).sum();
+    return hidden >= Math.max(SLIPS, size(parts) / SLIPS);
+  }
+
+  /**
+   * Whether an entity that was sealed anew under another model may be more entities than its
+   * sub-entities show. A giant always has as many as it may, so that is no sign.
+   */
+  static boolean isDoubtfulAfterRefit(List<Part> parts) {
+    return (Sealing.isFull(parts) && size(parts) <= MAX_MENTIONS) || hidesContradictions(parts);
+  }
+
+  private static long size(List<Part> parts) {
+    return parts.stream().mapToLong(Part::size).sum();
+  }
+
+  /** Marks the sealed mentions, of the most divided sub-entities first, and returns how many. */
+  static long mark(List<Part> parts, Mail mail) {
+    Comparator<Part> mostDividedFirst =
+        Comparator.comparingDouble(part -> -(double) part.summary().dissent() / part.size());
+    long marked = 0;
+    for (Part part : parts.stream().sorted(mostDividedFirst).toList()) {
+      for (Page page : part.pages()) {
+        if (marked + page.size() <= MAX_MENTIONS) {
+          mail.post(Channels.PAGES_TO_UNSEAL, page.id());
+          marked += page.size();
+        }
+      }
+    }
+    return marked;
+  }
+
+  /** The marked mentions of a shard, ascending. */
+  static LongSortedSet marked(Shard shard) {
+    LongSortedSet handles = new LongRBTreeSet();
+    shard.scan(MARKED, (handle, row) -> handles.add(handle));
+    return handles;
+  }
+
+  /** Forgets the marks, once {@link Dispatch} has acted on them for the last time. */
+  static void clear(Shard shard) {
+    if (!marked(shard).isEmpty()) {
+      shard.clear(MARKED);
+    }
+  }
+
+  /** Passes marks on from pages to their mentions, and stores those that have arrived. */
+  static void apply(Lookup lookup, Shard shard, Mail mail) {
+    mail.each(
+        Channels.PAGES_TO_UNSEAL,
+        (page, in) -> {
+          for (long handle : lookup.page(page)) {
+            mail.post(Channels.MENTIONS_TO_UNSEAL, handle);
+          }
+        });
+    mail.each(Channels.MENTIONS_TO_UNSEAL, (handle, in) -> shard.put(MARKED, handle, new byte[1]));
+  }
+}
