@@ -139,6 +139,30 @@ final class SamplerTest {
   }
 
   @Test
+  void placingSamplesTheMentionsInDoubtByMetropolisHastings() {
+    List<Mention> mentions = new People(1).mentions("m", 1500, 300);
+    assertThat(movesOfPlacing(mentions, Tactics.STANDARD))
+        .as("beyond the obvious ones")
+        .hasSizeGreaterThan(movesOfPlacing(mentions, new Tactics(true, true, 1, 0)).size());
+    assertThat(movesOfPlacing(mentions, new Tactics(true, true, 0, 10)))
+        .allMatch(delta -> delta > 0);
+    assertThat(movesOfPlacing(mentions, new Tactics(true, true, 20, 10)))
+        .anyMatch(delta -> delta < 0);
+  }
+
+  /** The delta of each move that is made before the greedy finish. */
+  private static List<Long> movesOfPlacing(List<Mention> mentions, Tactics tactics) {
+    List<Part> parts =
+        singletons(mentions).entities().stream().flatMap(one -> one.parts().stream()).toList();
+    Sampler sampler =
+        new Sampler(new OwnedEntities(MODEL, Sampler.lineUp(parts)), tactics, 0, new Effort());
+    List<Long> deltas = new ArrayList<>();
+    sampler.observe((move, gained) -> deltas.add(move.delta));
+    sampler.place();
+    return deltas;
+  }
+
+  @Test
   void workGrowsInProportionToOneEntitysSize() {
     assertThat(workOnOneEntity(16_000)).isLessThan(2 * 16 * workOnOneEntity(1_000));
   }
