@@ -73,7 +73,7 @@ final class Rounds {
     }
   }
 
-  /** Applies the last outcomes, and looks for no more pairs. */
+  /** Applies the last outcomes. The pairs that they would lead to are dropped, not carried over. */
   private void end() {
     if (current().get(Counts.PAGES_MOVED) > 0) {
       run(new Probe(context, false));
