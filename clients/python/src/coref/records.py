@@ -62,6 +62,7 @@ class Alternative:
     mention: str
     gain: int
     terms: Mapping[str, int]
+    estimated: bool = False
 
 
 @dataclass(frozen=True)
@@ -89,7 +90,7 @@ class Decision:
 
 @dataclass(frozen=True)
 class Change:
-    """`into` says how many mentions went to each entity."""
+    """`into` says how many mentions went to each entity. Beyond 1,000 entities, further changes follow."""
 
     epoch: int
     kind: Literal["created", "merged", "split"]

@@ -5,11 +5,12 @@ import { decisionTable, decisionsOn } from "./decisions.js";
 import { address, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, signed } from "./format.js";
-import { attributeList, badge, card, entityLink, heading } from "./parts.js";
+import { attributeList, badge, card, entityLink, heading, notice } from "./parts.js";
 import { compareButton } from "./selection.js";
 import { firmness, rivalry, waterfall } from "./waterfall.js";
 
 const ATTEMPTS = 3;
+const TOO_LARGE = 422;
 
 export async function mention({ id = "" }) {
   const [resolved, why, entity] = await read(id);
@@ -20,20 +21,29 @@ export async function mention({ id = "" }) {
       entityLink(entity.id, entity.name),
     ]),
     card(null, filing(resolved.mention, compareButton(resolved.mention))),
-    h("div", { class: "columns even" }, reasons(why, entity), alternatives(id, why)),
+    why.refusal
+      ? notice("plain", why.refusal)
+      : h("div", { class: "columns even" }, reasons(why, entity), alternatives(id, why)),
     decisions.length > 0 && card("Decisions on this mention", await decisionTable(decisions)),
   ];
-  return { title: resolved.mention.name, epoch: why.epoch, content };
+  return { title: resolved.mention.name, epoch: why.epoch ?? resolved.epoch, content };
 }
 
 /** An epoch may be published between the requests. The entity's name and size matter less. */
 async function read(id) {
   for (let attempt = 1; ; attempt++) {
-    const [resolved, why] = await Promise.all([get(path`mentions/${id}`), get(path`mentions/${id}/explanation`)]);
-    const entity = await get(path`entities/${why.entity}`, { limit: 1 });
-    if ((resolved.epoch === why.epoch && entity.epoch === why.epoch) || attempt === ATTEMPTS)
+    const [resolved, why] = await Promise.all([get(path`mentions/${id}`), explanation(id)]);
+    const entity = await get(path`entities/${why.entity ?? resolved.entity}`, { limit: 1 });
+    if (why.refusal || (resolved.epoch === why.epoch && entity.epoch === why.epoch) || attempt === ATTEMPTS)
       return [resolved, why, entity];
   }
+}
+
+function explanation(id) {
+  return get(path`mentions/${id}/explanation`).catch((problem) => {
+    if (problem.status !== TOO_LARGE) throw problem;
+    return { refusal: problem.message };
+  });
 }
 
 function reasons({ gain, terms }, entity) {
@@ -74,7 +84,12 @@ function alternatives(id, { gain, alternatives: entities }) {
       h(
         "details",
         {},
-        h("summary", {}, `Score there: ${signed(other.gain)}`, badge(...rivalry(other.gain - gain))),
+        h(
+          "summary",
+          {},
+          `${other.estimated ? "Estimated score" : "Score"} there: ${signed(other.gain)}`,
+          badge(...rivalry(other.gain - gain)),
+        ),
         waterfall(other.terms, other.gain),
       ),
     );

@@ -2,6 +2,7 @@ package coref.inference.hierarchy;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import java.util.List;
 
 /**
@@ -40,6 +41,10 @@ public record Absorbed(long id, long marker, long size) {
 
   void writeTo(ByteWriter out) {
     out.key(id).key(marker).varint(size);
+  }
+
+  static Absorbed readFrom(ChunkReader in) {
+    return new Absorbed(in.key(), in.key(), in.varint());
   }
 
   static Absorbed readFrom(ByteReader in) {

@@ -5,6 +5,7 @@ import coref.inference.rows.Members;
 import coref.inference.rows.Members.Page;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import coref.model.Model;
 import coref.model.Summary;
 import java.util.ArrayList;
@@ -123,13 +124,28 @@ public final class StoredEntity {
 
   /** As little of the row as {@link #summary} needs. */
   public static byte[] head(byte[] row) {
-    StoredEntity entity = new StoredEntity(0, row, null, 0);
-    if (entity.sum.length == 0) {
-      return row;
+    return head(new ChunkReader(row), Integer.MAX_VALUE);
+  }
+
+  /** The same from a row that is streamed; empty if the sum has more than {@code maxBytes}. */
+  public static byte[] head(ChunkReader row, int maxBytes) {
+    long[] handles = Members.readHandles(row);
+    Members.forEachPage(row, page -> {});
+    long stamp = row.varint();
+    for (long left = (stamp & HAS_ABSORBED) == 0 ? 0 : row.varint(); left > 0; left--) {
+      var unused = Absorbed.readFrom(row);
+    }
+    long sumBytes = row.varint();
+    if (sumBytes > maxBytes) {
+      return new byte[0];
     }
     ByteWriter out = new ByteWriter();
-    new Members(new long[0], List.of()).writeTo(out);
-    return out.varint(entity.stamp & ~HAS_ABSORBED).bytes(entity.sum).toBytes();
+    new Members(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
+    row.copy((int) sumBytes, out.varint(stamp & ~HAS_ABSORBED).varint(sumBytes));
+    if (sumBytes == 0) {
+      row.copyRest(out); // Fewer than SUMMED_FROM mentions.
+    }
+    return out.toBytes();
   }
 
   public long id() {

@@ -2,8 +2,12 @@ package coref.inference.rows;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.ChunkReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The mentions of an entity: a few listed here, and the rest of a large one on pages that any shard
@@ -24,6 +28,22 @@ public record Members(long[] handles, List<Page> pages) {
   public void writeTo(ByteWriter out) {
     out.longs(handles).varint(pages.size());
     pages.forEach(page -> out.fixed64(page.id).varint(page.size));
+  }
+
+  /** The listed handles at the start of a row. {@link #forEachPage} reads what follows them. */
+  public static long[] readHandles(ChunkReader in) {
+    LongList handles = new LongArrayList();
+    for (long left = in.varint(); left > 0; left--) {
+      handles.add(in.fixed64());
+    }
+    return handles.toLongArray();
+  }
+
+  /** Keeps none of the pages, whose number grows with the entity. */
+  public static void forEachPage(ChunkReader in, Consumer<Page> consumer) {
+    for (long left = in.varint(); left > 0; left--) {
+      consumer.accept(new Page(in.fixed64(), (int) in.varint()));
+    }
   }
 
   public static Members readFrom(ByteReader in) {

@@ -3,8 +3,10 @@ package coref.server.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Throwables;
 import coref.store.Manifest;
 import coref.store.answers.Entity;
+import coref.store.answers.EntityTooLargeException;
 import coref.store.answers.Scorer.Alternative;
 import coref.store.answers.Scorer.Explanation;
 import coref.store.answers.Scorer.Fit;
@@ -25,8 +27,15 @@ record Explanations(Epochs epochs, Queries queries, Scorers scorers) {
                   reader.mention(request.argument()).thenCompose(found -> explain(found, snapshot));
           return queries
               .reading(request, Queries.MANY, question, Explanations::write)
-              .apply(snapshot);
+              .apply(snapshot)
+              .exceptionallyCompose(Explanations::refuseIfTooLarge);
         });
+  }
+
+  private static CompletableFuture<Reply> refuseIfTooLarge(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof EntityTooLargeException tooLarge
+        ? completedFuture(new Problem(422, tooLarge.getMessage()).toReply())
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Optional<Explanation>> explain(
@@ -48,6 +57,7 @@ record Explanations(Epochs epochs, Queries queries, Scorers scorers) {
       json.writeNumberField("size", entity.size());
       json.writeObjectField("attrs", entity.attrs());
       json.writeStringField("mention", alternative.mention());
+      json.writeBooleanField("estimated", alternative.fit().estimated());
       json.writeEndObject();
     }
     json.writeEndArray();

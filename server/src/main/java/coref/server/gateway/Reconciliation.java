@@ -106,13 +106,16 @@ record Reconciliation(Epochs epochs, Uploads uploads, Queries queries, Scorers s
   private static Result result(Candidate candidate) {
     Entity entity = candidate.fit().entity();
     String mentions = entity.size() + (entity.size() == 1 ? " mention" : " mentions");
+    if (candidate.fit().estimated()) {
+      mentions += ", scored by a sample";
+    }
     return new Result(
         entity.id(),
         entity.name(),
         Stream.concat(entity.attrs().values().stream(), Stream.of(mentions)).collect(joining("; ")),
         List.of(Type.of(entity.type())),
         Math.round(10_000 * candidate.chance()) / 100.0,
-        candidate.chance() >= CERTAIN,
+        candidate.chance() >= CERTAIN && !candidate.fit().estimated(),
         candidate.fit().terms().entrySet().stream()
             .filter(term -> term.getValue() != 0)
             .map(term -> new Feature(term.getKey(), (double) term.getValue() / Model.NAT))

@@ -18,6 +18,9 @@ public final class ChangeFeed {
   /** How many lists a page looks at before it ends short. */
   private static final int MOST_LISTS = 1024;
 
+  /** A page ends with the change that brings its shares to this many. */
+  static final int MAX_PAGE_SHARES = 10 * History.MAX_SHARES;
+
   private final long from;
   private final long to;
   private final int kinds;
@@ -84,6 +87,7 @@ public final class ChangeFeed {
     private final List<Kind> wanted =
         KINDS.stream().filter(k -> (kinds >> k.code() & 1) == 1).toList();
     private final List<EntityChange> found = new ArrayList<>();
+    private int shares;
 
     Reading(Asker asker, int limit) {
       this.asker = asker;
@@ -97,7 +101,7 @@ public final class ChangeFeed {
       if (place.list >= end) {
         return completedFuture(new Page<>(found, null));
       }
-      if (found.size() == limit || place.list - start.list >= MOST_LISTS) {
+      if (isFull() || place.list - start.list >= MOST_LISTS) {
         return completedFuture(new Page<>(found, cursorAt(place)));
       }
       List<HistoryRow> rows = new ArrayList<>();
@@ -116,12 +120,13 @@ public final class ChangeFeed {
       for (HistoryRow.Answer answer : answers) {
         ByteReader in = new ByteReader(answer.row());
         for (int index = 0; in.hasMore(); index++) {
-          if (found.size() == limit) {
+          if (isFull()) {
             return from(new Place(place.list, place.row, index), 1);
           }
           EntityChange change = EntityChange.readFrom(epochOf(place.list), kindOf(place.list), in);
           if (index >= place.skip) {
             found.add(change);
+            shares += change.into().size();
           }
         }
         if (answer.more()) {
@@ -130,6 +135,10 @@ public final class ChangeFeed {
         place = new Place(place.list + 1, 0, 0);
       }
       return from(place, 4 * answers.size());
+    }
+
+    private boolean isFull() {
+      return found.size() == limit || shares >= MAX_PAGE_SHARES;
     }
 
     private long epochOf(long list) {

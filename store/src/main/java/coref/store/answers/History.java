@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,12 @@ final class History {
 
   static final int ROW_BITS = 16;
   static final int ROW_CHANGES = 512;
+
+  /** An entity whose mentions went to more entities than this takes several changes in a row. */
+  static final int MAX_SHARES = 1000;
+
+  /** A row ends with the change that reaches this. */
+  private static final int ROW_BYTES = 16 << 10;
 
   private static final int FLOWS = 40;
 
@@ -98,8 +105,12 @@ final class History {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
     } else if (flows.bySource.containsKey(entity)) {
       List<EntityChange.Share> into = flows.from(entity);
-      long left = into.stream().mapToLong(EntityChange.Share::mentions).sum();
-      add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, into));
+      for (int from = 0; from < into.size(); from += MAX_SHARES) {
+        List<EntityChange.Share> some =
+            into.subList(from, Math.min(into.size(), from + MAX_SHARES));
+        long left = some.stream().mapToLong(EntityChange.Share::mentions).sum();
+        add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, some));
+      }
       if (now == 0) {
         // The round that retired it named a successor, but later ones may have moved its mentions.
         Lookup.redirect(entity, into.get(0).entity(), shard);
@@ -117,10 +128,11 @@ final class History {
 
   private void save(Kind kind, List<EntityChange> all) {
     long key = keyOf(shard.sharding(), shard.index(), epoch, kind, 0);
-
-    for (int from = 0; from < all.size(); from += ROW_CHANGES) {
+    for (Iterator<EntityChange> left = all.iterator(); left.hasNext(); ) {
       ByteWriter row = new ByteWriter();
-      all.subList(from, Math.min(all.size(), from + ROW_CHANGES)).forEach(one -> one.writeTo(row));
+      for (int i = 0; i < ROW_CHANGES && row.size() < ROW_BYTES && left.hasNext(); i++) {
+        left.next().writeTo(row);
+      }
       shard.put(TABLE, key++, row.toBytes());
     }
   }

@@ -4,6 +4,7 @@ import coref.inference.rows.Lookup;
 import coref.inference.rows.Members;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,28 +30,37 @@ record MembersOf(long key, long from, int limit) implements ShardQuestion<Member
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    Members members = shard.members(key);
-    if (members == null) {
+    byte[] slice = shard.rows().parse(shard.tables().entities(), key, this::slice);
+    if (slice == null) {
       out.varint(0).fixed64(shard.successor(key));
       return;
     }
     Card.of(shard.rows(), key).describe(key).writeTo(out.varint(1));
-    long[] handles = members.handles();
+    out.raw(slice, 0, slice.length);
+  }
+
+  /** The wanted handles among those that the row lists, and the wanted stretches of its pages. */
+  private byte[] slice(ChunkReader row) {
+    long[] handles = Members.readHandles(row);
+    List<HandlesOn> pages = new ArrayList<>();
+    long[] start = {handles.length};
+    Members.forEachPage(
+        row,
+        page -> {
+          int first = within(from - start[0], page.size());
+          int end = within(from + limit - start[0], page.size());
+          if (first < end) {
+            pages.add(new HandlesOn(page.id(), first, end));
+          }
+          start[0] += page.size();
+        });
+    ByteWriter out = new ByteWriter();
     out.longs(
         Arrays.copyOfRange(
             handles, within(from, handles.length), within(from + limit, handles.length)));
-    List<HandlesOn> pages = new ArrayList<>();
-    long start = handles.length;
-    for (Members.Page page : members.pages()) {
-      int first = within(from - start, page.size());
-      int end = within(from + limit - start, page.size());
-      if (first < end) {
-        pages.add(new HandlesOn(page.id(), first, end));
-      }
-      start += page.size();
-    }
     out.varint(pages.size());
     pages.forEach(page -> page.writeTo(out));
+    return out.toBytes();
   }
 
   private static int within(long position, int size) {

@@ -13,21 +13,27 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
  * Scores a mention against a snapshot's entities, from the summaries and the key index that the
- * search itself uses. So the figures are exact, and no other mention is read.
+ * search itself uses. So the figures are exact, and no other mention is read, unless an entity's
+ * summary is too large for {@link EntitySums}.
  */
 public final class Scorer {
   private static final int CANDIDATES = 10;
   private static final int ALTERNATIVES = 5;
   private static final int MOST_KEYS = 64;
 
-  /** What a mention gains by being in an entity, and not alone, by the model's terms. */
-  public record Fit(Entity entity, Map<String, Long> terms) {
+  /**
+   * What a mention gains by being in an entity, and not alone, by the model's terms.
+   *
+   * @param estimated whether it was scored against only a sample of the entity's mentions
+   */
+  public record Fit(Entity entity, Map<String, Long> terms, boolean estimated) {
     public long gain() {
       return terms.values().stream().mapToLong(term -> term).sum();
     }
@@ -51,6 +57,7 @@ public final class Scorer {
     this.executor = sums.executor();
   }
 
+  /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
   public CompletableFuture<Explanation> explain(Resolved resolved) {
     long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
     return CompletableFuture.supplyAsync(
@@ -74,15 +81,18 @@ public final class Scorer {
         .thenApply(
             nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
         .thenApply(ids -> ids.flatMap(some -> some).distinct().map(Ids::parse).toList())
-        .thenCompose(ids -> sums.of(ids, asker, model))
-        .thenApplyAsync(
-            found ->
-                found.stream()
-                    .filter(sum -> sum.entity().type() == type)
-                    .map(sum -> fit(lone, sum, sum.entity().id().equals(own)))
-                    .sorted(Comparator.comparingLong(Fit::gain).reversed())
-                    .toList(),
-            executor);
+        .thenCompose(
+            ids ->
+                sums.map(
+                    ids,
+                    asker,
+                    model,
+                    sum ->
+                        sum.entity().type() == type
+                            ? Optional.of(fit(lone, sum, sum.entity().id().equals(own)))
+                            : Optional.empty()))
+        .thenApply(
+            fits -> fits.stream().sorted(Comparator.comparingLong(Fit::gain).reversed()).toList());
   }
 
   /** As in the search, every shared key is a vote, and a rare key a strong one. */
@@ -108,22 +118,28 @@ public final class Scorer {
 
   /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
   private static Fit fit(Summary lone, EntitySums.Sum sum, boolean holdsIt) {
+    if (holdsIt && sum.sampled()) {
+      throw new EntityTooLargeException(sum.entity());
+    }
     Map<String, Long> terms;
     Map<String, Long> without;
     Summary entity = sum.summary();
-    synchronized (entity) {
-      if (holdsIt) {
-        entity.remove(lone);
-      }
-      without = entity.terms();
-      entity.add(lone);
-      terms = new LinkedHashMap<>(entity.terms());
-      if (!holdsIt) {
-        entity.remove(lone);
+    // Summaries are not thread-safe, and a question's entities are scored on several threads.
+    synchronized (lone) {
+      synchronized (entity) {
+        if (holdsIt) {
+          entity.remove(lone);
+        }
+        without = entity.terms();
+        entity.add(lone);
+        terms = new LinkedHashMap<>(entity.terms());
+        if (!holdsIt) {
+          entity.remove(lone);
+        }
       }
     }
     terms.replaceAll((name, with) -> with - without.get(name));
-    return new Fit(sum.entity(), terms);
+    return new Fit(sum.entity(), terms, sum.sampled());
   }
 
   private CompletableFuture<Explanation> withMentions(List<Fit> fits, String own) {

@@ -27,12 +27,12 @@ record SumOf(long key, int allowed) implements ShardQuestion<Optional<SumOf.Answ
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    byte[] row = shard.rows().get(shard.tables().entities(), key);
-    out.varint(row == null ? 0 : 1);
-    if (row != null) {
+    byte[] head =
+        shard.rows().parse(shard.tables().entities(), key, row -> StoredEntity.head(row, allowed));
+    out.varint(head == null ? 0 : 1);
+    if (head != null) {
       Card.of(shard.rows(), key).describe(key).writeTo(out);
-      byte[] head = StoredEntity.head(row);
-      out.bytes(head.length <= allowed ? head : new byte[0]);
+      out.bytes(head);
     }
   }
 

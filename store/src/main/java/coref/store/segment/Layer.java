@@ -1,8 +1,10 @@
 package coref.store.segment;
 
 import coref.inference.stage.Table;
+import coref.model.ChunkReader;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Changes to a shard's tables, which hide what older layers say: a segment, or a stage's writes.
@@ -34,6 +36,14 @@ public interface Layer {
 
   /** Null if this layer does not mention the key. */
   Row get(int table, long key);
+
+  /**
+   * Streams the key's row through the parser, if it is stored whole and is {@linkplain
+   * LargeRow#MIN_BYTES large}. Otherwise null, and {@link #get} has the answer.
+   */
+  default <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
+    return null;
+  }
 
   RowCursor cursor(int table, long first, long last);
 

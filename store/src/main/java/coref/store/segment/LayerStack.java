@@ -2,6 +2,7 @@ package coref.store.segment;
 
 import coref.inference.stage.Rows;
 import coref.inference.stage.Table;
+import coref.model.ChunkReader;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Layers read as one: the newest that mentions a key decides. Thread-safe if the layers are.
@@ -92,6 +94,22 @@ public final class LayerStack implements Rows {
   public byte[] get(Table table, long key) {
     Assembled found = assemble(table, key);
     return found == null ? null : found.row;
+  }
+
+  @Override
+  public <T> T parse(Table table, long key, Function<ChunkReader, T> parser) {
+    for (Layer layer : key < 0 ? List.<Layer>of() : column(table, key)) {
+      T parsed = layer.parseIfLarge(table.id(), key, parser);
+      if (parsed != null) {
+        return parsed;
+      }
+      Row found = layer.get(table.id(), key);
+      if (found != null) {
+        byte[] row = found.isPatch() ? get(table, key) : found.row();
+        return Layer.isTombstone(row) ? null : parser.apply(new ChunkReader(row));
+      }
+    }
+    return null;
   }
 
   /** A row, and from how many layers it was put together. */

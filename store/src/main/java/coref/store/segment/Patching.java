@@ -29,14 +29,14 @@ final class Patching implements RowCursor {
     }
     row = rows.row();
     patch = rows.isPatch();
-    if (!patch && row.length > LEAST_SAVING) {
+    if (!patch && row.length > LEAST_SAVING && row.length < LargeRow.MIN_BYTES) {
       tryPatch(beneath.assemble(table, rows.key()));
     }
     return true;
   }
 
   private void tryPatch(LayerStack.Assembled old) {
-    if (old != null && old.pieces() < MOST_PIECES) {
+    if (old != null && old.pieces() < MOST_PIECES && old.row().length < LargeRow.MIN_BYTES) {
       byte[] difference = Patch.between(old.row(), row);
       patch = row.length - difference.length >= Math.max(LEAST_SAVING, row.length / 3);
       row = patch ? difference : row;

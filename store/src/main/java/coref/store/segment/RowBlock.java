@@ -3,6 +3,7 @@ package coref.store.segment;
 import static coref.inference.stage.Sharding.SHORT_KEY_ZEROS;
 
 import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -40,6 +41,12 @@ final class RowBlock implements Row {
     block
         .varint(Layer.isTombstone(row) ? TOMBSTONE : row.length + (long) FIRST_SIZE)
         .raw(row, 0, row.length);
+  }
+
+  /** Reads up to the first row's bytes, and says whether they are a patch. */
+  static boolean startsWithPatch(ChunkReader block) {
+    var unusedKeyGap = block.varint();
+    return block.varint() == PATCH;
   }
 
   /** Whether a stored block is followed by its checksum. */

@@ -3,9 +3,11 @@ package coref.store.segment;
 import com.github.luben.zstd.ZstdException;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
+import coref.model.ChunkReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Reads what {@link SegmentWriter} wrote. Thread-safe. Any method may throw {@link
@@ -72,6 +74,11 @@ public final class SegmentReader implements Layer {
   @Override
   public Row get(int table, long key) {
     return readers[table] == null ? null : readers[table].get(key);
+  }
+
+  @Override
+  public <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
+    return readers[table] == null ? null : readers[table].parseIfLarge(key, parser);
   }
 
   @Override

@@ -2,8 +2,10 @@ package coref.store.segment;
 
 import coref.inference.stage.Rows;
 import coref.inference.stage.Table;
+import coref.model.ChunkReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * One shard of one snapshot. Thread-safe. While it is open, its files stay on this node. Reads that
@@ -35,6 +37,16 @@ public final class ShardView implements Rows, AutoCloseable {
     enter();
     try {
       return stack.get(table, key);
+    } finally {
+      leave();
+    }
+  }
+
+  @Override
+  public <T> T parse(Table table, long key, Function<ChunkReader, T> parser) {
+    enter();
+    try {
+      return stack.parse(table, key, parser);
     } finally {
       leave();
     }

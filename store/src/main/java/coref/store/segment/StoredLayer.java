@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import coref.inference.stage.Table;
+import coref.model.ChunkReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,6 +34,11 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   @Override
   public Row get(int table, long key) {
     return copy.read(reader -> reader.get(table, key));
+  }
+
+  @Override
+  public <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
+    return copy.read(reader -> reader.parseIfLarge(table, key, parser));
   }
 
   @Override

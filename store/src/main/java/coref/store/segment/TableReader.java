@@ -1,10 +1,12 @@
 package coref.store.segment;
 
+import coref.model.ChunkReader;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Reads one table of a segment. Thread-safe. Every byte is checked as it is read, since a file can
@@ -76,7 +78,30 @@ final class TableReader {
       return null;
     }
     TableIndex index = index();
-    return index.mayHold(key) ? lookUp(index, index.find(key)).find(key) : null;
+    if (!index.mayHold(key)) {
+      return null;
+    }
+    int number = index.find(key);
+    // A false positive of the filter must not load another key's large row.
+    return isLarge(index, number) && index.lastKey(number) != key
+        ? null
+        : lookUp(index, number).find(key);
+  }
+
+  <T> T parseIfLarge(long key, Function<ChunkReader, T> parser) {
+    if (dictionary != null || key < header.firstKey() || key > header.lastKey()) {
+      return null;
+    }
+    TableIndex index = index();
+    int number = index.find(key);
+    return isLarge(index, number) && index.lastKey(number) == key
+        ? new LargeRow(bytes, index.end(number - 1), index.end(number)).parse(parser)
+        : null;
+  }
+
+  /** Such a block holds one row, so the index knows its key. */
+  private static boolean isLarge(TableIndex index, int number) {
+    return index.end(number) - index.end(number - 1) >= LargeRow.MIN_BYTES;
   }
 
   RowCursor cursor(long first, long last) {

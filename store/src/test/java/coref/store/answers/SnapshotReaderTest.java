@@ -239,6 +239,31 @@ class SnapshotReaderTest {
         .containsExactly(new EntityChange(3, Kind.CREATED, entity(6), 1, List.of()));
   }
 
+  @Test
+  void anEntityThatFallsApartIsListedInChangesAndPagesOfBoundedSize() {
+    int size = ChangeFeed.MAX_PAGE_SHARES + 1500;
+    for (int i = 0; i < size; i++) {
+      move(entity(0), "m" + i);
+    }
+    corpus.publish();
+    for (int i = 1; i < size; i++) {
+      move(entity(i), "m" + i);
+    }
+    SnapshotReader reader = corpus.publish();
+    Page<EntityChange> first = reader.changes(ChangeFeed.of(1, 2, List.of(Kind.SPLIT)), 100).join();
+    Page<EntityChange> second = reader.changes(ChangeFeed.after(first.next()), 100).join();
+    assertThat(second.next()).isNull();
+    List<EntityChange> all = new ArrayList<>(first.items());
+    all.addAll(second.items());
+    assertThat(all)
+        .allMatch(
+            change -> change.entity() == entity(0) && change.mentions() == change.into().size())
+        .allMatch(change -> change.into().size() <= History.MAX_SHARES);
+    assertThat(all.stream().flatMap(change -> change.into().stream()).distinct().count())
+        .isEqualTo(size - 1);
+    assertThat(corpus.rowLengths(History.TABLE)).allMatch(length -> length < 32 << 10);
+  }
+
   private void move(long entity, String... mentions) {
     List.of(mentions).forEach(id -> corpus.put(person(id, "Maria Okafor"), entity));
   }

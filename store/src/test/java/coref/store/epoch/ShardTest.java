@@ -1,8 +1,10 @@
 package coref.store.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Rows;
@@ -11,6 +13,8 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
+import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import coref.store.Cut;
 import coref.store.EpochReport;
 import coref.store.Family;
@@ -21,6 +25,7 @@ import coref.store.compaction.Compactor;
 import coref.store.segment.LayerStack;
 import coref.store.segment.ShardView;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -139,6 +144,12 @@ final class ShardTest {
     return row == null ? null : HexFormat.of().formatHex(row);
   }
 
+  private static byte[] rest(ChunkReader row) {
+    ByteWriter out = new ByteWriter();
+    row.copyRest(out);
+    return out.toBytes();
+  }
+
   private void requireScan(Rows rows, Table table, long first, long last) {
     List<Map.Entry<Long, String>> found = new ArrayList<>();
     rows.scan(table, first, last, (key, row) -> found.add(Map.entry(key, show(row))));
@@ -188,7 +199,11 @@ final class ShardTest {
           requireScan(view, table, 0, Long.MAX_VALUE);
           expected
               .get(table)
-              .forEach((key, row) -> assertThat(show(view.get(table, key))).isEqualTo(row));
+              .forEach(
+                  (key, row) -> {
+                    assertThat(show(view.get(table, key))).isEqualTo(row);
+                    assertThat(show(view.parse(table, key, ShardTest::rest))).isEqualTo(row);
+                  });
         }
       }
     }
@@ -261,6 +276,64 @@ final class ShardTest {
     assertThat(manifest.segments().get(SHARD))
         .hasSize(4)
         .isEqualTo(before.stream().filter(one -> one.family() != Family.GENERATION_0).toList());
+  }
+
+  @Test
+  void aClearedTablesSegmentStaysWhileASegmentAboveItHoldsPatchesOnIt() throws IOException {
+    Table entities = Tables.of(0).entities();
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
+    epoch(
+        1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(entities, k, row(1000))));
+    epoch(
+        1,
+        unmerged,
+        shard -> {
+          for (long key : keys) {
+            shard.put(entities, key, edited(shard.get(entities, key)));
+            shard.put(Tables.of(0).keys(), key, row(100));
+          }
+        });
+    epoch(1, unmerged, shard -> shard.clear(entities));
+
+    // A merge may take any of the oldest layers without the one that clears.
+    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      for (int layers = 1; layers <= view.layers().size(); layers++) {
+        LayerStack oldest = new LayerStack(view.layers().subList(0, layers));
+        assertThatCode(() -> oldest.scan(entities, (key, row) -> true)).doesNotThrowAnyException();
+      }
+      assertThat(view.get(entities, keys[0])).isNull();
+    }
+  }
+
+  @Test
+  void aHugeRowIsParsedInLittleMemoryAlsoOnceItHasBeenEdited() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long key = freshKey();
+    byte[] huge = row(16 << 20);
+    for (byte first = 1; first <= 2; first++) {
+      huge[0] = first;
+      epoch(1, unmerged, shard -> shard.put(PACKED, key, huge.clone()));
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        long[] allocatedAtStart = {0};
+        long parsed =
+            view.parse(
+                PACKED,
+                key,
+                row -> {
+                  allocatedAtStart[0] = threads.getCurrentThreadAllocatedBytes() - before;
+                  return row.varint();
+                });
+        assertThat(parsed).isEqualTo(first);
+        assertThat(allocatedAtStart[0]).isLessThan(huge.length / 4);
+      }
+    }
+    epoch(1, unmerged, shard -> shard.delete(PACKED, key));
+    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      assertThat(view.parse(PACKED, key, ChunkReader::varint)).isNull();
+    }
   }
 
   @Test

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
+import coref.model.ByteWriter;
+import coref.model.ChunkReader;
 import coref.store.Seeds;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -161,6 +163,31 @@ final class SegmentTest {
           assertThat(Arrays.equals(get(reader, TEXT.id(), key), row)).isTrue();
           assertThat(Arrays.equals(get(reader, PACKED.id(), key), row)).isTrue();
         });
+  }
+
+  @Test
+  void aLargeRowIsStreamedWholeAndDamageBeyondWhatTheParserReadsIsNoticed() throws IOException {
+    byte[] large = new byte[3 * LargeRow.MIN_BYTES];
+    random.nextBytes(large);
+    byte[] segment = write(new TreeMap<>(Map.of(5L, new byte[9], 7L, large)));
+    SegmentReader reader = SegmentReader.of(segment);
+    ByteWriter streamed = new ByteWriter();
+    reader.parseIfLarge(
+        PACKED.id(),
+        7,
+        row -> {
+          row.copyRest(streamed);
+          return true;
+        });
+    assertThat(Arrays.equals(streamed.toBytes(), large)).isTrue();
+    assertThat(reader.parseIfLarge(PACKED.id(), 5, ChunkReader::hasMore)).isNull();
+    assertThat(reader.parseIfLarge(PACKED.id(), 6, ChunkReader::hasMore)).isNull();
+
+    // The row is in both tables, and takes half of the file in each.
+    segment[segment.length / 4] ^= 1;
+    segment[segment.length / 4 * 3] ^= 1;
+    assertThatThrownBy(() -> reader.parseIfLarge(PACKED.id(), 7, ChunkReader::hasMore))
+        .isInstanceOf(CorruptSegmentException.class);
   }
 
   @Test
