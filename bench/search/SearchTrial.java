@@ -2,6 +2,7 @@ import coref.corpus.Corpus;
 import coref.corpus.CorpusFolder;
 import coref.corpus.evaluation.DayEvaluation;
 import coref.inference.batch.FileSource;
+import coref.inference.batch.LocalFile;
 import coref.inference.batch.Resolver;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
@@ -87,7 +88,7 @@ public final class SearchTrial {
 
   private static Source days(Path folder, int first, int last) {
     return new FileSource(
-        IntStream.rangeClosed(first, last).mapToObj(day -> CorpusFolder.file(folder, day)).toList());
+        IntStream.rangeClosed(first, last).mapToObj(day -> LocalFile.of(CorpusFolder.file(folder, day))).toList());
   }
 
   private Stage metered(Stage stage) {

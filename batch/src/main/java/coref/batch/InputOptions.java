@@ -5,15 +5,14 @@ import coref.batch.tables.Mapping;
 import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentions;
 import coref.inference.batch.FileSource;
+import coref.inference.batch.InputFile;
 import coref.inference.rounds.Source;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,9 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
-public final class InputOptions {
+public final class InputOptions implements Serializable {
+  private static final long serialVersionUID = 1L;
+
   public static final String FILES =
       "Mentions: NDJSON, or a table (.csv, .tsv, either with .gz, .parquet).";
 
@@ -69,7 +70,11 @@ public final class InputOptions {
       names = "--encoding",
       paramLabel = "NAME",
       description = "Of CSV, such as windows-1252. Default: UTF-8.")
-  Charset encoding = StandardCharsets.UTF_8;
+  void setEncoding(Charset charset) {
+    encoding = charset.name();
+  }
+
+  private String encoding = "UTF-8";
 
   @Option(
       names = "--format",
@@ -78,7 +83,7 @@ public final class InputOptions {
   TableFormat format;
 
   /** An option that would change nothing is a mistake. */
-  public void check(List<Path> files) {
+  public void check(List<InputFile> files) {
     boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
     if ((mapped || prefixed || lenient)
         && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
@@ -92,9 +97,11 @@ public final class InputOptions {
    * Refuses tables that use the same ids for different rows. It reads them all, unless there is
    * only one; a pipe cannot be read twice, and is left out.
    */
-  public void requireDistinctIds(List<Path> files) {
-    List<Path> tables =
-        files.stream().filter(f -> formatOf(f).isPresent() && Files.isRegularFile(f)).toList();
+  public void requireDistinctIds(List<InputFile> files) {
+    List<InputFile> tables =
+        files.stream()
+            .filter(f -> formatOf(f).isPresent() && f.size() != InputFile.UNKNOWN_SIZE)
+            .toList();
     if (sharedIds || tables.size() < 2) {
       return;
     }
@@ -102,8 +109,13 @@ public final class InputOptions {
     IntStream.range(0, tables.size())
         .parallel()
         .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
+    requireNone(collisions);
+  }
+
+  /** Refuses what was found, unless the user has said that the tables share their ids. */
+  public void requireNone(IdCollisions collisions) {
     Optional<String> found = collisions.describe();
-    if (found.isPresent()) {
+    if (found.isPresent() && !sharedIds) {
       throw new BadInputException(
           "%s. %s to keep them all, or pass --shared-ids if they are versions of the same mentions"
               .formatted(
@@ -113,9 +125,9 @@ public final class InputOptions {
   }
 
   /** The files as {@code resolve} reads them. A table cannot be cut, so one part reads it all. */
-  Source asSource(List<Path> files, Consumer<String> notes) {
+  public Source asSource(List<InputFile> files, Consumer<String> notes) {
     Source ndjson = new FileSource(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
-    List<Path> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
+    List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
     return (part, parts, consumer) -> {
       ndjson.read(part, parts, consumer);
       for (int i = part; i < tables.size(); i += parts) {
@@ -124,7 +136,7 @@ public final class InputOptions {
     };
   }
 
-  private void read(Path file, Consumer<String> notes, Consumer<Mention> consumer) {
+  private void read(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
     try (TableMentions table = open(file, notes)) {
       while (table.next()) {
         consumer.accept(table.mention());
@@ -135,14 +147,14 @@ public final class InputOptions {
   }
 
   /** The kind of table that the file is, or nothing for NDJSON. */
-  public Optional<TableFormat> formatOf(Path file) {
-    return Optional.ofNullable(format).or(() -> TableFormat.of(file));
+  public Optional<TableFormat> formatOf(InputFile file) {
+    return Optional.ofNullable(format).or(() -> TableFormat.of(file.shortName()));
   }
 
   /** Opens a table. The notes tell the user how it is read. */
-  public TableMentions open(Path file, Consumer<String> notes) throws IOException {
+  public TableMentions open(InputFile file, Consumer<String> notes) throws IOException {
     Mapping mapping = new Mapping(columns, type, ignored, numbered, prefixed);
     return TableMentions.open(
-        file, formatOf(file).orElseThrow(), encoding, mapping, lenient, notes);
+        file, formatOf(file).orElseThrow(), Charset.forName(encoding), mapping, lenient, notes);
   }
 }

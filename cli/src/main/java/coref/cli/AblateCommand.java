@@ -5,6 +5,7 @@ import coref.corpus.evaluation.Evaluation;
 import coref.corpus.evaluation.Scores.Measure;
 import coref.inference.batch.Baseline;
 import coref.inference.batch.FileSource;
+import coref.inference.batch.LocalFile;
 import coref.inference.batch.Resolver;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Whole;
@@ -73,7 +74,7 @@ final class AblateCommand implements Runnable {
     Model model;
     // One model for all. Finding it also warms the compiler, which would otherwise tax the first.
     try (Resolver resolver = new Resolver(shards, 1, Settings.STANDARD, null)) {
-      resolver.resolve(new FileSource(List.of(file)));
+      resolver.resolve(new FileSource(List.of(LocalFile.of(file))));
       model = resolver.model();
     }
     PrintWriter out = spec.commandLine().getOut();
@@ -97,7 +98,7 @@ final class AblateCommand implements Runnable {
         double start = cpuSeconds();
         Resolution resolution =
             round == 1
-                ? resolver.advance(new FileSource(List.of(file)), false)
+                ? resolver.advance(new FileSource(List.of(LocalFile.of(file))), false)
                 : resolver.advance();
         spent += cpuSeconds() - start;
         settled = baseline.settles() && resolution.settled();

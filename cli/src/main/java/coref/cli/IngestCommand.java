@@ -3,6 +3,8 @@ package coref.cli;
 import coref.batch.InputOptions;
 import coref.batch.Progress;
 import coref.batch.tables.TableMentions;
+import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
 import coref.server.client.FailureWatch;
@@ -59,7 +61,7 @@ final class IngestCommand implements Callable<Integer> {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
     Ranges.check("--parallel", requests, 1, 4096);
     Ranges.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
-    input.check(files);
+    input.check(inputs());
     CorefClient client = service.client(PATIENCE);
     Feed feed = new Feed(client, requests);
     PrintWriter out = spec.commandLine().getOut();
@@ -86,7 +88,7 @@ final class IngestCommand implements Callable<Integer> {
   private void check() throws IOException, InterruptedException {
     try {
       Feed.check(files, asLines(note -> {}));
-      input.requireDistinctIds(files);
+      input.requireDistinctIds(inputs());
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
@@ -101,14 +103,19 @@ final class IngestCommand implements Callable<Integer> {
     }
   }
 
+  private List<InputFile> inputs() {
+    return files.stream().<InputFile>map(LocalFile::of).toList();
+  }
+
   /** The files as they are sent. The notes tell the user how tables were read. */
   private Feed.Format asLines(Consumer<String> notes) {
     return (file, lines) -> {
-      if (input.formatOf(file).isEmpty()) {
+      InputFile local = LocalFile.of(file);
+      if (input.formatOf(local).isEmpty()) {
         Feed.Format.NDJSON.read(file, lines);
         return;
       }
-      try (TableMentions table = input.open(file, notes)) {
+      try (TableMentions table = input.open(local, notes)) {
         while (table.next()) {
           lines.accept(table.line(), table.number());
         }

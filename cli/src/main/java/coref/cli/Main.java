@@ -1,7 +1,7 @@
 package coref.cli;
 
+import coref.batch.ExitCodes;
 import coref.batch.ResolveCommand;
-import coref.model.BadInputException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -52,22 +52,6 @@ public final class Main {
             .toList();
     CommandLine main = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
-    return main.setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((failure, command, parsed) -> report(failure, command));
-  }
-
-  /** One line for the user. The stack trace is for us, and shown if COREF_DEBUG is set. */
-  private static int report(Exception failure, CommandLine command) {
-    if (failure instanceof BadInputException) {
-      command.getErr().println(failure.getMessage());
-      return 2;
-    }
-    String message = failure.getMessage() == null ? failure.toString() : failure.getMessage();
-    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
-    if (System.getenv("COREF_DEBUG") != null) {
-      failure.printStackTrace(command.getErr());
-    }
-    return 1;
+    return ExitCodes.configure(main);
   }
 }

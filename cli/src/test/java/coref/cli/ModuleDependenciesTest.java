@@ -28,7 +28,7 @@ final class ModuleDependenciesTest {
     "cluster,   model inference store cluster spark bookkeeper zookeeper curator",
     "server,    model inference store cluster server curator",
     "corpus,    model corpus",
-    "batch,     model inference batch",
+    "batch,     model inference store spark batch",
     "cli,       model inference store cluster server corpus batch cli curator",
   })
   void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {

@@ -16,18 +16,24 @@ public final class MentionFiles {
     if (Files.isDirectory(file) || !Files.isReadable(file)) {
       throw new BadInputException(file + ": no such file, or not readable; check the path");
     }
-    long count = 0;
     try (InputStream in = Files.newInputStream(file)) {
-      Lines lines = new Lines(in);
-      try {
-        for (; lines.next(); count++) {
-          consumer.accept(lines.mention());
-        }
-      } catch (BadInputException e) {
-        throw new BadInputException(file + ":" + lines.number() + ": " + e.getMessage());
-      }
+      return read(file.toString(), in, consumer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The same for a stream, which messages call by the name. */
+  public static long read(String name, InputStream in, Consumer<Mention> consumer)
+      throws IOException {
+    long count = 0;
+    Lines lines = new Lines(in);
+    try {
+      for (; lines.next(); count++) {
+        consumer.accept(lines.mention());
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(name + ":" + lines.number() + ": " + e.getMessage());
     }
     return count;
   }

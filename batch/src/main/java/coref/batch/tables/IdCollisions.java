@@ -5,7 +5,6 @@ import coref.model.Hashes;
 import coref.model.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +19,7 @@ import java.util.Optional;
 public final class IdCollisions {
   private static final int MAX_IDS = 1 << 21;
 
-  private final List<Path> tables;
+  private final List<?> tables;
   private final int maxIds;
 
   /** From the hash of an id and revision to its first row: the body's hash, then the table. */
@@ -30,11 +29,12 @@ public final class IdCollisions {
   private long collisions;
   private String example;
 
-  public IdCollisions(List<Path> tables) {
+  /** The tables serve only to be named in the message. */
+  public IdCollisions(List<?> tables) {
     this(tables, MAX_IDS);
   }
 
-  IdCollisions(List<Path> tables, int maxIds) {
+  IdCollisions(List<?> tables, int maxIds) {
     this.tables = tables;
     this.maxIds = maxIds;
   }

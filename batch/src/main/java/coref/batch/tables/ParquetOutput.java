@@ -50,7 +50,7 @@ public final class ParquetOutput implements Closeable {
   }
 
   public static boolean isAskedFor(Path file) {
-    return TableFormat.of(file).orElse(null) == TableFormat.PARQUET;
+    return TableFormat.of(file.toString()).orElse(null) == TableFormat.PARQUET;
   }
 
   /** A table of id and entity. */

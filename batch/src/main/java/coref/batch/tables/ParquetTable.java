@@ -1,9 +1,8 @@
 package coref.batch.tables;
 
+import coref.inference.batch.InputFile;
 import coref.model.BadInputException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.io.ColumnIOFactory;
-import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -31,11 +29,11 @@ final class ParquetTable implements InputTable {
   private long left;
   private long number;
 
-  ParquetTable(Path path) throws IOException {
+  ParquetTable(InputFile input) throws IOException {
     try {
       file =
           ParquetFileReader.open(
-              new LocalInputFile(path),
+              new ParquetInput(input),
               ParquetReadOptions.builder(new PlainParquetConfiguration())
                   .usePageChecksumVerification(true)
                   .build());
@@ -43,7 +41,7 @@ final class ParquetTable implements InputTable {
       throw new BadInputException(NOT_PARQUET);
     }
     schema = file.getFileMetaData().getSchema();
-    if (!fits(file.getRowGroups(), Files.size(path))) {
+    if (!fits(file.getRowGroups(), input.size())) {
       file.close();
       throw new BadInputException(NOT_PARQUET);
     }

@@ -1,6 +1,5 @@
 package coref.batch.tables;
 
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -10,8 +9,8 @@ public enum TableFormat {
   PARQUET;
 
   /** What the file's name says it is, if that is a table. */
-  public static Optional<TableFormat> of(Path file) {
-    String name = file.toString().toLowerCase(Locale.ROOT);
+  public static Optional<TableFormat> of(String fileName) {
+    String name = fileName.toLowerCase(Locale.ROOT);
     if (name.endsWith(".parquet")) {
       return Optional.of(PARQUET);
     }

@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import coref.inference.batch.InputFile;
 import coref.model.BadInputException;
 import coref.model.Lines;
 import coref.model.Mention;
@@ -8,15 +9,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** The mentions in a table. Whatever is wrong is named by its file and line. */
 public final class TableMentions implements Closeable {
   private static final int SKIPS_SHOWN = 10;
 
-  private final Path file;
+  private final InputFile file;
   private final InputTable table;
   private final Layout layout;
   private final boolean lenient;
@@ -26,7 +25,7 @@ public final class TableMentions implements Closeable {
   private long skipped;
 
   TableMentions(
-      Path file, InputTable table, Mapping mapping, boolean lenient, Consumer<String> notes)
+      InputFile file, InputTable table, Mapping mapping, boolean lenient, Consumer<String> notes)
       throws IOException {
     this.file = file;
     this.table = table;
@@ -48,7 +47,7 @@ public final class TableMentions implements Closeable {
    * @param notes hears, for the user, how the columns are understood and which rows are left out
    */
   public static TableMentions open(
-      Path file,
+      InputFile file,
       TableFormat format,
       Charset encoding,
       Mapping mapping,
@@ -56,9 +55,6 @@ public final class TableMentions implements Closeable {
       Consumer<String> notes)
       throws IOException {
     try {
-      if (Files.isDirectory(file) || !Files.isReadable(file)) {
-        throw new BadInputException("no such file, or not readable; check the path");
-      }
       InputTable table = format == TableFormat.CSV ? csv(file, encoding) : new ParquetTable(file);
       return new TableMentions(file, table, mapping, lenient, notes);
     } catch (BadInputException e) {
@@ -66,8 +62,8 @@ public final class TableMentions implements Closeable {
     }
   }
 
-  private static InputTable csv(Path file, Charset encoding) throws IOException {
-    InputStream in = Files.newInputStream(file);
+  private static InputTable csv(InputFile file, Charset encoding) throws IOException {
+    InputStream in = file.open(0);
     try {
       return new CsvTable(in, encoding);
     } catch (BadInputException | IOException e) {
@@ -90,7 +86,7 @@ public final class TableMentions implements Closeable {
     if (skipped > 0) {
       notes.accept(file + ": rows left out: " + skipped);
     }
-    if (mention == null) {
+    if (mention == null && !file.inFolder()) {
       throw new BadInputException(file + ": no row holds a mention");
     }
     return false;
@@ -99,7 +95,7 @@ public final class TableMentions implements Closeable {
   private boolean take(InputTable.Row row) {
     try {
       // By way of JSON, so that a row has to meet just the rules that a line does.
-      line = MentionJson.toBytes(layout.mention(row, String.valueOf(file.getFileName()), number()));
+      line = MentionJson.toBytes(layout.mention(row, file.shortName(), number()));
       if (line.length > Lines.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; shorten it, or --ignore a column");
       }

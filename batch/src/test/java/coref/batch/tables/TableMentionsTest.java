@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import coref.inference.batch.LocalFile;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import java.io.IOException;
@@ -133,9 +134,9 @@ final class TableMentionsTest {
 
   private List<Mention> read(Path file, Mapping mapping) throws IOException {
     List<Mention> mentions = new ArrayList<>();
-    TableFormat format = TableFormat.of(file).orElseThrow();
+    TableFormat format = TableFormat.of(file.toString()).orElseThrow();
     try (TableMentions table =
-        TableMentions.open(file, format, encoding, mapping, lenient, notes::add)) {
+        TableMentions.open(LocalFile.of(file), format, encoding, mapping, lenient, notes::add)) {
       while (table.next()) {
         mentions.add(table.mention());
       }

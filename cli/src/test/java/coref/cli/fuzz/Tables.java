@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.batch.tables.Mapping;
 import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentions;
+import coref.inference.batch.LocalFile;
 import coref.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +22,8 @@ final class Tables {
 
   static void read(byte[] input, TableFormat format) throws IOException {
     Path file = Files.write(Files.createTempFile("coref-fuzz", null), input);
-    try (TableMentions table = TableMentions.open(file, format, UTF_8, BY_NAME, true, note -> {})) {
+    try (TableMentions table =
+        TableMentions.open(LocalFile.of(file), format, UTF_8, BY_NAME, true, note -> {})) {
       while (table.next()) {
         assertThat(table.mention().name()).isNotEmpty();
       }

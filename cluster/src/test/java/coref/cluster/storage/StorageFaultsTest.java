@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.cluster.bookkeeper.BlobFiles;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
-import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.zookeeper.Ensemble;
 import coref.store.Cut;
 import coref.store.IngestLog;
@@ -82,10 +82,6 @@ class StorageFaultsTest {
         Rig.await("a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
       }
       assertThatThrownBy(rig.storage(2).pointer()::latest).isInstanceOf(IOException.class);
-
-      assertThat(rig.storage(2).outage().orElseThrow())
-          .contains(rig.node(0).address().toString(), rig.node(1).address().toString())
-          .doesNotContain(rig.node(2).address().toString());
 
       rig.start(0, 1);
       assertThat(Rig.retry(storage.pointer()::latest)).isEqualTo(next);

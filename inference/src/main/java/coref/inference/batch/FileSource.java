@@ -6,87 +6,110 @@ import coref.model.Lines;
 import coref.model.Mention;
 import coref.model.MentionFiles;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
-/** Files of mentions. Each is cut into ranges of bytes, and a line belongs where it begins. */
+/**
+ * Files of NDJSON. Taken end to end, they are cut into one range of bytes for each part, and a line
+ * belongs to the range in which it begins. A pipe or a gzipped file is read whole by one part.
+ */
 public final class FileSource implements Source {
   private static final long serialVersionUID = 1L;
 
-  private final transient List<Path> files;
+  private final List<InputFile> files;
 
-  /** Refuses a file that is missing or holds no mention. */
-  public FileSource(List<Path> files) {
+  public FileSource(List<? extends InputFile> files) {
     this.files = List.copyOf(files);
-    for (Path file : files) {
-      if (!Files.isReadable(file) || Files.isDirectory(file)) {
-        throw new BadInputException(file + ": no such file, or not readable; check the path");
-      }
-      if (Files.isRegularFile(file) && isBlank(file)) {
-        throw empty(file);
-      }
-    }
+  }
+
+  /** Whether reading can begin in the middle of the file. */
+  public static boolean isSplittable(InputFile file) {
+    return file.size() != InputFile.UNKNOWN_SIZE && !isGzipped(file);
+  }
+
+  private static boolean isGzipped(InputFile file) {
+    return file.shortName().toLowerCase(Locale.ROOT).endsWith(".gz");
   }
 
   @Override
   public void read(int part, int parts, Consumer<Mention> consumer) {
-    for (Path file : files) {
-      if (Files.isRegularFile(file)) {
-        readRange(file, part, parts, consumer);
-      } else if (part == 0 && MentionFiles.read(file, consumer) == 0) {
-        throw empty(file); // A pipe can be read only once, from its start.
+    long total = files.stream().filter(FileSource::isSplittable).mapToLong(InputFile::size).sum();
+    long from = total * part / parts;
+    long to = total * (part + 1) / parts;
+    try {
+      for (int i = 0; i < files.size(); i++) {
+        InputFile file = files.get(i);
+        if (i % parts == part) {
+          takeFile(file, consumer);
+        }
+        if (isSplittable(file)) {
+          readRange(file, Math.max(from, 0), Math.min(to, file.size()), consumer);
+          from -= file.size();
+          to -= file.size();
+        }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  private static void readRange(Path file, int part, int parts, Consumer<Mention> consumer) {
-    try (FileChannel channel = FileChannel.open(file)) {
-      long from = lineStart(channel, channel.size() * part / parts);
-      long to = lineStart(channel, channel.size() * (part + 1) / parts);
-      Lines lines = new Lines(Channels.newInputStream(channel.position(from)));
-      while (lines.next() && from + lines.offset() < to) {
+  /** One part answers for each file as a whole, and refuses it if it holds no mention. */
+  private static void takeFile(InputFile file, Consumer<Mention> consumer) throws IOException {
+    boolean empty = isSplittable(file) ? isBlank(file) : readWhole(file, consumer) == 0;
+    if (empty && !file.inFolder()) {
+      throw new BadInputException(
+          file + ":1: the file is empty; expected one mention on each line");
+    }
+  }
+
+  private static long readWhole(InputFile file, Consumer<Mention> consumer) throws IOException {
+    try (InputStream stored = file.open(0);
+        InputStream in = isGzipped(file) ? new GZIPInputStream(stored, 1 << 16) : stored) {
+      return MentionFiles.read(file.toString(), in, consumer);
+    } catch (ZipException | EOFException e) {
+      throw new BadInputException(file + ": the file is damaged or cut short; fetch it again");
+    }
+  }
+
+  private static void readRange(InputFile file, long from, long to, Consumer<Mention> consumer)
+      throws IOException {
+    if (from >= to) {
+      return;
+    }
+    try (InputStream in = new BufferedInputStream(file.open(Math.max(from - 1, 0)))) {
+      long start = from == 0 ? 0 : from + skipLine(in);
+      for (Lines lines = new Lines(in);
+          start < to && lines.next() && start + lines.offset() < to; ) {
         consumer.accept(lines.mention());
       }
     } catch (BadInputException e) {
       // Only a reader from the start knows the line's number, and which mistake is the first.
-      MentionFiles.read(file, mention -> {});
+      readWhole(file, mention -> {});
       throw e;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
-  /** The start of the first line that begins at or after the position. */
-  private static long lineStart(FileChannel channel, long position) throws IOException {
-    if (position == 0) {
-      return 0;
-    }
-    InputStream in =
-        new BufferedInputStream(Channels.newInputStream(channel.position(position - 1)));
+  /** Reads through the next line break, and returns how many bytes came before it. */
+  private static long skipLine(InputStream in) throws IOException {
+    long skipped = 0;
     for (int next; (next = in.read()) != '\n' && next != -1; ) {
-      position++;
+      skipped++;
     }
-    return position;
+    return skipped;
   }
 
-  private static boolean isBlank(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
+  private static boolean isBlank(InputFile file) throws IOException {
+    try (InputStream in = file.open(0)) {
       return !new Lines(in).next();
     } catch (BadInputException tooLong) {
       return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-  }
-
-  private static BadInputException empty(Path file) {
-    return new BadInputException(file + ":1: the file is empty; expected one mention on each line");
   }
 }

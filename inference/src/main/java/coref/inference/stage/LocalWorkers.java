@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Workers on a thread pool, with their rows in memory. Shards share nothing but packets. */
-public final class LocalWorkers implements Workers, AutoCloseable {
+public final class LocalWorkers implements BatchWorkers, AutoCloseable {
   private final Sharding sharding;
   private final ExecutorService pool;
   private final List<MemoryShard> shards = new ArrayList<>();
@@ -60,7 +60,7 @@ public final class LocalWorkers implements Workers, AutoCloseable {
     return shards.get(shard);
   }
 
-  /** Drops the scratch tables, so that the next stage is the first of another epoch. */
+  @Override
   public void endEpoch() {
     shards.forEach(shard -> shard.scratch.forEach(shard::clear));
   }

@@ -62,6 +62,11 @@ final class EpochShard implements Shard {
     return published;
   }
 
+  /** The writes of the epoch's earlier stages, oldest first. */
+  List<Layer> earlierWrites() {
+    return written;
+  }
+
   /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
   List<Layer> takeWritten() {
     Writes own = pack();

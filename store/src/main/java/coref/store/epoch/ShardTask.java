@@ -6,6 +6,7 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.store.Segment;
+import coref.store.segment.Layer;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.io.Serializable;
@@ -32,18 +33,28 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
   public Result run(Site site, List<Writes> earlier, List<Packet> received) {
     long start = System.nanoTime();
     try (ShardView view = site.segments().open(base)) {
-      EpochShard rows = new EpochShard(this, view.layers(), earlier);
-      Tally tally = new Tally();
-      List<Packet> sent =
-          site.host(
-              () -> {
-                Mail mail = new Mail(shard, sharding, received);
-                stage.run(rows, mail, tally);
-                return mail.close();
-              });
-      return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
+      return site.host(() -> run(view.layers(), earlier, received, start));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The same, for a shard that has no segments and a stage that needs no {@link Site}. */
+  public Result runWithoutStorage(List<Writes> earlier, List<Packet> received) {
+    return run(List.of(), earlier, received, System.nanoTime());
+  }
+
+  private Result run(List<Layer> layers, List<Writes> earlier, List<Packet> received, long start) {
+    EpochShard rows = new EpochShard(this, layers, earlier);
+    Tally tally = new Tally();
+    List<Packet> sent = exchange(rows, received, tally);
+    return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
+  }
+
+  /** The mail's buffers are garbage by the time that the rows are packed. */
+  private List<Packet> exchange(EpochShard rows, List<Packet> received, Tally tally) {
+    Mail mail = new Mail(shard, sharding, received);
+    stage.run(rows, mail, tally);
+    return mail.close();
   }
 }

@@ -1,0 +1,124 @@
+package coref.batch.spark;
+
+import coref.batch.OutputFile;
+import coref.inference.batch.InputFile;
+import coref.model.BadInputException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.util.SerializableConfiguration;
+
+/**
+ * Files on whatever file systems the user's Spark is set up for, from the driver or from a task.
+ * Paths are strings, since Hadoop's own are not serializable in every version.
+ */
+record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implements Serializable {
+  static HadoopFiles of(JavaSparkContext spark) {
+    return new HadoopFiles(
+        spark.broadcast(new SerializableConfiguration(spark.hadoopConfiguration())));
+  }
+
+  /** A file, called by its path. */
+  record HadoopFile(HadoopFiles files, String path, String shortName, boolean inFolder, long size)
+      implements InputFile {
+    @Override
+    public InputStream open(long position) throws IOException {
+      FSDataInputStream in = files.system(path).open(new Path(path));
+      in.seek(position);
+      return in;
+    }
+
+    @Override
+    public String toString() {
+      return path.replaceFirst("^file:", "");
+    }
+  }
+
+  /** Hadoop's wrapper of the local file system would leave a checksum file beside each output. */
+  FileSystem system(String path) throws IOException {
+    FileSystem system = new Path(path).getFileSystem(configuration.value().value());
+    return system instanceof LocalFileSystem local ? local.getRaw() : system;
+  }
+
+  /** The path with its scheme and from the root, so that it means the same on every machine. */
+  String qualified(String path) throws IOException {
+    return system(path).makeQualified(new Path(path)).toString();
+  }
+
+  /** The files that a name or a glob stands for, with all files below those that are folders. */
+  List<InputFile> list(String pattern) throws IOException {
+    FileSystem system = system(pattern);
+    Path path = new Path(qualified(pattern));
+    FileStatus[] matches =
+        system.exists(path)
+            ? new FileStatus[] {system.getFileStatus(path)}
+            : system.globStatus(path);
+    if (matches == null || matches.length == 0) {
+      throw new BadInputException(pattern + ": no such file, or not readable; check the path");
+    }
+    List<InputFile> files = new ArrayList<>();
+    for (FileStatus match : matches) {
+      if (match.isDirectory()) {
+        files.addAll(listFolder(match.getPath().toString()));
+      } else {
+        files.add(file(match, match.getPath().getName(), false));
+      }
+    }
+    return files;
+  }
+
+  private List<InputFile> listFolder(String folder) throws IOException {
+    List<InputFile> files = new ArrayList<>();
+    for (RemoteIterator<LocatedFileStatus> all = system(folder).listFiles(new Path(folder), true);
+        all.hasNext(); ) {
+      FileStatus file = all.next();
+      String name = file.getPath().toString().substring(folder.length()).replaceFirst("^/", "");
+      if (!InputFile.isHidden(name) && file.getLen() > 0) {
+        files.add(file(file, name, true));
+      }
+    }
+    if (files.isEmpty()) {
+      throw new BadInputException(folder + ": the folder holds no files; check the path");
+    }
+    files.sort(Comparator.comparing(InputFile::shortName));
+    return files;
+  }
+
+  private HadoopFile file(FileStatus status, String shortName, boolean inFolder) {
+    return new HadoopFile(this, status.getPath().toString(), shortName, inFolder, status.getLen());
+  }
+
+  /** Writes a new file, which may be empty. */
+  HadoopFile write(String path, OutputFile.Content content) throws IOException {
+    FileSystem system = system(path);
+    try (OutputStream out = new BufferedOutputStream(system.create(new Path(path)), 1 << 16)) {
+      content.writeTo(out);
+    }
+    return file(system.getFileStatus(new Path(path)), new Path(path).getName(), true);
+  }
+
+  /** Replaces any file at the destination: in one step where the file system can do that. */
+  void rename(String from, String to) throws IOException {
+    FileSystem system = system(from);
+    Path source = new Path(from);
+    Path target = new Path(to);
+    if (!system.rename(source, target)
+        && !(system.delete(target, false) && system.rename(source, target))) {
+      throw new IOException("could not rename " + from + " to " + to);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package coref.batch.spark;
+
+import coref.inference.stage.BatchWorkers;
+import coref.inference.stage.Packet;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.spark.ShardRunner;
+import coref.spark.ShardState;
+import coref.spark.SparkWorkers;
+import coref.store.epoch.DropScratchTables;
+import coref.store.epoch.ShardTask;
+import coref.store.epoch.Writes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+
+/** Shards that have no segments: all their rows are the stages' writes, in Spark's lineage. */
+final class SparkBatchWorkers implements BatchWorkers {
+  private final SparkWorkers workers;
+
+  private record Runner(Sharding sharding, int shard) implements ShardRunner {
+    @Override
+    public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
+      ShardTask.Result result =
+          new ShardTask(stage, sharding, shard, List.of())
+              .runWithoutStorage(earlierWrites.stream().map(Writes::new).toList(), received);
+      return new Result(result.writes().bytes(), result.packets(), result.tally());
+    }
+  }
+
+  SparkBatchWorkers(JavaSparkContext spark, int shards) {
+    Sharding sharding = new Sharding(shards);
+    List<ShardRunner> runners =
+        IntStream.range(0, shards).<ShardRunner>mapToObj(i -> new Runner(sharding, i)).toList();
+    workers = new SparkWorkers(spark.parallelize(runners, shards));
+  }
+
+  @Override
+  public Sharding sharding() {
+    return workers.sharding();
+  }
+
+  @Override
+  public Tally run(Stage stage) {
+    return workers.run(stage);
+  }
+
+  @Override
+  public void endEpoch() {
+    workers.run(new DropScratchTables());
+  }
+
+  /** One shard in each partition, in their order. */
+  JavaRDD<ShardState> shards() {
+    return workers.shards();
+  }
+}

@@ -1,0 +1,93 @@
+package coref.batch.spark;
+
+import coref.batch.AssignmentFormat;
+import coref.batch.spark.HadoopFiles.HadoopFile;
+import coref.inference.batch.BatchJob;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.model.Mention;
+import coref.spark.ShardState;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Spliterators;
+import java.util.function.BiConsumer;
+import java.util.stream.StreamSupport;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+
+/** Reads the results from the shards. The assignment never passes through the driver. */
+final class SparkOutputs {
+  private SparkOutputs() {}
+
+  /** Writes one file for each shard, in their order. */
+  static List<HadoopFile> writeParts(
+      JavaRDD<ShardState> shards,
+      Resolution resolution,
+      AssignmentFormat format,
+      StagedOutput output) {
+    int generation = resolution.generation();
+    return shards
+        .map(shard -> output.write(out -> format.write(row -> read(shard, generation, row), out)))
+        .collect();
+  }
+
+  private static void read(ShardState state, int generation, BiConsumer<String, String> row)
+      throws IOException {
+    state.run(
+        (shard, mail, tally) ->
+            BatchJob.forEachAssignment(
+                new Lookup(shard, Tables.of(generation)),
+                (id, entity) -> row.accept(id, Ids.format(entity))));
+  }
+
+  /** Has one task stream the parts, which are TSV, into a single file. */
+  static HadoopFile merge(
+      JavaSparkContext spark,
+      List<HadoopFile> parts,
+      AssignmentFormat format,
+      StagedOutput output) {
+    List<HadoopFile> all = new ArrayList<>(parts);
+    return spark
+        .parallelize(List.of(0), 1)
+        .map(any -> output.write(out -> format.write(row -> read(all, row), out)))
+        .first();
+  }
+
+  private static void read(List<HadoopFile> parts, BiConsumer<String, String> row)
+      throws IOException {
+    for (HadoopFile part : parts) {
+      try (BufferedReader lines =
+          new BufferedReader(new InputStreamReader(part.open(0), StandardCharsets.UTF_8))) {
+        for (String line; (line = lines.readLine()) != null; ) {
+          int tab = line.indexOf('\t');
+          row.accept(line.substring(0, tab), line.substring(tab + 1));
+        }
+      }
+    }
+  }
+
+  /** The mentions that lost a conflict. The driver holds one shard's at a time. */
+  static Iterator<Mention> conflicts(JavaRDD<ShardState> shards, Resolution resolution) {
+    if (resolution.conflicts() == 0) {
+      return Collections.emptyIterator();
+    }
+    Iterator<byte[]> rows = shards.flatMap(SparkOutputs::conflictRows).toLocalIterator();
+    return StreamSupport.stream(Spliterators.spliteratorUnknownSize(rows, 0), false)
+        .map(Lookup::mentionOf)
+        .iterator();
+  }
+
+  private static Iterator<byte[]> conflictRows(ShardState state) throws IOException {
+    List<byte[]> rows = new ArrayList<>();
+    state.run((shard, mail, tally) -> shard.scan(Tables.CONFLICTS, (key, row) -> rows.add(row)));
+    return rows.iterator();
+  }
+}

@@ -1,0 +1,152 @@
+package coref.batch.spark;
+
+import coref.batch.AssignmentFormat;
+import coref.batch.ExitCodes;
+import coref.batch.Progress;
+import coref.batch.Report;
+import coref.batch.ResolveOptions;
+import coref.batch.spark.HadoopFiles.HadoopFile;
+import coref.inference.batch.BatchJob;
+import coref.inference.batch.FileSource;
+import coref.inference.batch.InputFile;
+import coref.inference.rows.Resolution;
+import coref.model.BadInputException;
+import coref.model.Model;
+import coref.spark.StageFailedException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.spark.api.java.JavaSparkContext;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code coref resolve} as a Spark application. It runs the same stages as one process does, and so
+ * writes the same bytes. The driver sees the stages' counters and a bounded sample for the fit.
+ */
+@Command(
+    name = "coref resolve",
+    mixinStandardHelpOptions = true,
+    description = "Resolves files on Spark: spark-submit --master MASTER coref-spark.jar FILE...")
+public final class SparkResolve implements Callable<Integer> {
+  /**
+   * A task holds its shard's mail and rows. It cannot do with less than this many times its text.
+   */
+  private static final int MIN_HEAP_PER_INPUT_BYTE = 3;
+
+  private static final String MORE_MEMORY =
+      "Raise --shards, or spark.executor.memory (spark.driver.memory with a local master). Allow"
+          + " each running task 1.2 GiB for a million mentions of its shard.";
+
+  @Spec CommandSpec spec;
+  @Mixin ResolveOptions options;
+
+  public static void main(String[] args) {
+    int code = ExitCodes.configure(new CommandLine(new SparkResolve())).execute(args);
+    // YARN takes any call of exit, in a driver that runs on the cluster, for a failure.
+    if (code != 0) {
+      System.exit(code);
+    }
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    options.check();
+    try (JavaSparkContext spark = SparkConnection.open(options.master, options.sparkSettings)) {
+      run(spark, HadoopFiles.of(spark));
+    } catch (Exception e) { // Scala throws checked exceptions without declaring them.
+      throw explained(e);
+    }
+    return 0;
+  }
+
+  private void run(JavaSparkContext spark, HadoopFiles files)
+      throws IOException, InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    List<InputFile> inputs = new ArrayList<>();
+    for (String name : options.files) {
+      inputs.addAll(files.list(name));
+    }
+    options.input.check(inputs);
+    Model model =
+        options.model == null ? null : ResolveOptions.readModel(files.list(options.model).get(0));
+    try (StagedOutput out = StagedOutput.create(files, options.out, inputs);
+        StagedOutput savedModel = StagedOutput.create(files, options.savedModel, inputs);
+        StagedOutput report = StagedOutput.create(files, options.report, inputs);
+        Progress progress = new Progress(err)) {
+      progress.doing("waiting for an executor");
+      long heap = SparkConnection.probe(spark, inputs.get(0), out);
+      progress.doing("converting the inputs");
+      List<InputFile> ndjson =
+          SparkInputs.asNdjson(spark, inputs, options.input, out, err::println);
+      requireHeap(heap, ndjson.stream().mapToLong(InputFile::size).sum());
+
+      SparkBatchWorkers workers = new SparkBatchWorkers(spark, options.shards);
+      BatchJob job = new BatchJob(workers, new BroadcastModels(spark), options.settings(), model);
+      job.observe(stage -> progress.doing(stage.name()));
+      Resolution resolution = job.resolve(new FileSource(ndjson));
+
+      progress.doing("writing");
+      if (savedModel != null) {
+        savedModel.commit(savedModel.write(stream -> stream.write(job.model().toBytes())));
+      }
+      if (report != null) {
+        report.commit(
+            report.write(
+                stream ->
+                    Report.write(
+                        job, SparkOutputs.conflicts(workers.shards(), resolution), stream)));
+      }
+      writeAssignment(spark, workers, resolution, out);
+      ResolveOptions.summarize(resolution, err);
+    }
+  }
+
+  private void requireHeap(long heap, long inputBytes) throws IOException {
+    long needed = MIN_HEAP_PER_INPUT_BYTE * inputBytes / options.shards;
+    if (heap < needed) {
+      throw new IOException(
+          "an executor has %d MiB of memory, and one of %d shards needs at least %d. %s"
+              .formatted(heap >> 20, options.shards, needed >> 20, MORE_MEMORY));
+    }
+  }
+
+  private void writeAssignment(
+      JavaSparkContext spark, SparkBatchWorkers workers, Resolution resolution, StagedOutput out)
+      throws IOException {
+    spark.setJobDescription("Write the assignment");
+    AssignmentFormat format = AssignmentFormat.of(out.destination());
+    if (StagedOutput.isFolder(options.out)) {
+      out.commitAsFolder(
+          SparkOutputs.writeParts(workers.shards(), resolution, format, out), format.extension());
+    } else {
+      List<HadoopFile> parts =
+          SparkOutputs.writeParts(workers.shards(), resolution, AssignmentFormat.TSV, out);
+      out.commit(SparkOutputs.merge(spark, parts, format, out));
+    }
+  }
+
+  /** Spark wraps what a task threw in pages of its own. */
+  private static Exception explained(Exception failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof BadInputException bad) {
+        return bad;
+      }
+    }
+    String reason =
+        failure instanceof IOException || failure instanceof StageFailedException
+            ? failure.getMessage()
+            : SparkConnection.reason(failure);
+    boolean memory = failure instanceof StageFailedException stage && stage.isOutOfMemory();
+    return new IOException(
+        reason.replaceFirst("\\.?$", ". ")
+            + (memory ? MORE_MEMORY + " " : "")
+            + "No assignment was written.",
+        failure);
+  }
+}

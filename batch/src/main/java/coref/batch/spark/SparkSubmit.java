@@ -1,0 +1,81 @@
+package coref.batch.spark;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Runs {@link SparkResolve} in a process of its own. A Spark cluster accepts only a driver of its
+ * own version, so the user's {@code spark-submit} goes before the Spark that coref comes with.
+ */
+public final class SparkSubmit {
+  /** What Spark's driver needs opened, when no spark-submit does that. */
+  private static final List<String> OPENED =
+      List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
+
+  private SparkSubmit() {}
+
+  /** Returns the job's exit code. */
+  public static int run(String master, Map<String, String> settings, List<String> arguments)
+      throws IOException, InterruptedException {
+    Path jar = Path.of(System.getProperty("coref.home", "."), "batch/target/coref-spark.jar");
+    if (!Files.isRegularFile(jar)) {
+      throw new IOException(jar + " is missing; build it with mvn package");
+    }
+    Optional<Path> installed = installed();
+    List<String> command =
+        installed.isPresent()
+            ? viaInstalled(installed.get(), master, settings, jar)
+            : viaBundled(settings, jar.toAbsolutePath());
+    command.addAll(arguments);
+    Process driver = new ProcessBuilder(command).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(driver::destroy));
+    int code = driver.waitFor();
+    return code == 0 || code == 2 ? code : 1;
+  }
+
+  private static Optional<Path> installed() throws IOException {
+    String home = System.getenv().getOrDefault("SPARK_HOME", "");
+    if (!home.isEmpty()) {
+      Path script = Path.of(home, "bin", "spark-submit");
+      if (!Files.isExecutable(script)) {
+        throw new IOException("SPARK_HOME is " + home + ", which has no bin/spark-submit");
+      }
+      return Optional.of(script);
+    }
+    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+        .map(folder -> Path.of(folder, "spark-submit"))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
+  private static List<String> viaInstalled(
+      Path script, String master, Map<String, String> settings, Path jar) {
+    List<String> command = new ArrayList<>(List.of(script.toString(), "--master", master));
+    settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
+    command.add(jar.toString());
+    return command;
+  }
+
+  /** The jar comes first, so that the driver has the same classes as the executors. */
+  private static List<String> viaBundled(Map<String, String> settings, Path jar) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("--enable-native-access=ALL-UNNAMED");
+    OPENED.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
+    if (settings.containsKey("spark.driver.memory")) {
+      command.add("-Xmx" + settings.get("spark.driver.memory"));
+    }
+    command.add("-Dspark.jars=" + jar.toUri());
+    command.addAll(
+        List.of("-cp", jar + File.pathSeparator + System.getProperty("java.class.path")));
+    command.add(SparkResolve.class.getName());
+    return command;
+  }
+}

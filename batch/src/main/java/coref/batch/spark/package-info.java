@@ -1,0 +1,5 @@
+/**
+ * The batch job on the user's Spark. Begin at {@link coref.batch.spark.SparkResolve}, the main
+ * class of the jar for {@code spark-submit}.
+ */
+package coref.batch.spark;

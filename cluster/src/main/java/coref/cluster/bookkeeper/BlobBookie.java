@@ -1,0 +1,116 @@
+package coref.cluster.bookkeeper;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.discover.RegistrationManager;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bookie that writes a large blob to its disk once, not twice.
+ *
+ * <p>BookKeeper lets a writer defer the sync of its entries until it <i>forces</i> the ledger. Of
+ * such an entry only the stub goes through the journal, and the force syncs the blob's file first.
+ */
+final class BlobBookie extends BookieImpl {
+  private static final Logger LOG = LoggerFactory.getLogger(BlobBookie.class);
+  private static final int SYNCS_AT_ONCE = 4;
+
+  private final BlobFiles blobs;
+  private final RebuildRoom rebuildRoom;
+  private final Executor syncs = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
+
+  /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
+  private final Set<Long> begun = ConcurrentHashMap.newKeySet();
+
+  BlobBookie(
+      ServerConfiguration settings,
+      RegistrationManager registration,
+      BookieStorage storage,
+      DiskChecker disk,
+      LedgerDirsManager dirs,
+      ByteBufAllocator allocator)
+      throws IOException, InterruptedException, BookieException {
+    super(
+        settings,
+        registration,
+        storage,
+        disk,
+        dirs,
+        dirs,
+        NullStatsLogger.INSTANCE,
+        allocator,
+        BookieServiceInfo.NO_INFO);
+    blobs = storage.blobs();
+    rebuildRoom = new RebuildRoom(blobs::room, System::nanoTime);
+    storage.registerLedgerDeletionListener(begun::remove);
+  }
+
+  @Override
+  public void addEntry(
+      ByteBuf entry, boolean deferred, WriteCallback callback, Object context, byte[] key)
+      throws IOException, BookieException, InterruptedException {
+    super.addEntry(deferred ? stubOf(entry) : entry, deferred, callback, context, key);
+  }
+
+  /** Rebuilding comes this way. The log is always taken, and so is a blob that has been begun. */
+  @Override
+  public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
+      throws IOException, BookieException, InterruptedException {
+    long ledger = BlobFiles.ledgerOf(entry);
+    if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !rebuildRoom.admitsABlob()) {
+      long number = BlobFiles.numberOf(entry);
+      entry.release();
+      callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
+      return;
+    }
+    super.recoveryAddEntry(entry, callback, context, key);
+  }
+
+  private ByteBuf stubOf(ByteBuf entry) throws IOException {
+    if (!BlobFiles.isFull(entry)) {
+      return entry;
+    }
+    try {
+      ByteBuf stub = blobs.split(entry);
+      if (BlobFiles.numberOf(entry) == 0) {
+        begun.add(BlobFiles.ledgerOf(entry));
+      }
+      return stub;
+    } finally {
+      entry.release();
+    }
+  }
+
+  @Override
+  public void forceLedger(long ledger, WriteCallback callback, Object context) {
+    syncs.execute(
+        () -> {
+          try {
+            if (!begun.remove(ledger)) {
+              throw new IOException("the bookie has restarted since the blob was begun");
+            }
+            blobs.sync(ledger);
+            super.forceLedger(ledger, callback, context);
+          } catch (IOException e) {
+            LOG.warn("Could not make blob {} durable: {}", ledger, e.toString());
+            callback.writeComplete(
+                BookieProtocol.EIO, ledger, METAENTRY_ID_FORCE_LEDGER, null, context);
+          }
+        });
+  }
+}

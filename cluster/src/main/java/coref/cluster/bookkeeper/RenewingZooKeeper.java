@@ -1,0 +1,114 @@
+package coref.cluster.bookkeeper;
+
+import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.zookeeper.RetryPolicy;
+import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
+import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
+import org.apache.zookeeper.AsyncCallback.DataCallback;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** BookKeeper's ZooKeeper client, with sessions that choose their voter as all of ours do. */
+final class RenewingZooKeeper extends ZooKeeperClient {
+  private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
+  static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+
+  private final NodeConfig node;
+  private final ZooKeeperWatcherBase watchers;
+  private volatile ZooKeeper session;
+  private volatile boolean closed;
+
+  /** A repeated request waits in the client for its session, so it loads no voter. */
+  private record Retries(Duration patience) implements RetryPolicy {
+    @Override
+    public boolean allowRetry(int attempts, long elapsedMillis) {
+      return elapsedMillis < patience.toMillis();
+    }
+
+    @Override
+    public long nextRetryWaitTime(int attempts, long elapsedMillis) {
+      return 100;
+    }
+  }
+
+  /** A request that loses its connection is repeated for as long as the patience lasts. */
+  RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
+    this(node, patience, new ZooKeeperWatcherBase(ZooKeepers.shortSessionMillis(node), false));
+  }
+
+  private RenewingZooKeeper(NodeConfig node, Duration patience, ZooKeeperWatcherBase watchers)
+      throws IOException {
+    super(
+        ZooKeepers.servingVoter(node),
+        ZooKeepers.shortSessionMillis(node),
+        watchers,
+        new Retries(FOR_EVER),
+        new Retries(patience),
+        NullStatsLogger.INSTANCE,
+        /* retryExecThreadCount= */ 1,
+        /* rate= */ 0,
+        /* allowReadOnlyMode= */ false);
+    this.node = node;
+    this.watchers = watchers;
+  }
+
+  /** Call it once. The superclass makes the first session in its own way, so that one is ended. */
+  void connect() throws KeeperException, InterruptedException {
+    exists("/", false);
+    watchers.process(new WatchedEvent(Event.EventType.None, Event.KeeperState.Expired, null));
+    exists("/", false);
+  }
+
+  /** Called again and again until one connects. The superclass would close none of the others. */
+  @Override
+  protected synchronized ZooKeeper createZooKeeper() throws IOException {
+    if (session == null || !(closed || session.getState().isAlive())) {
+      if (session != null) {
+        LOG.warn("The session with ZooKeeper has expired. Opening another");
+      }
+      session =
+          ZooKeepers.session(node, ZooKeepers.shortSessionMillis(node), watchers, voter -> true);
+    }
+    return session;
+  }
+
+  /**
+   * Every client would read and watch every bookie's registration, for addresses that we take from
+   * its name. On 1,000 nodes that is three million watches. BookKeeper accepts an empty one.
+   */
+  @Override
+  public void getData(String znode, Watcher watcher, DataCallback callback, Object context) {
+    if (znode.startsWith(Ledgers.BOOKIES + "/")) {
+      callback.processResult(Code.OK.intValue(), znode, context, new byte[0], new Stat());
+    } else {
+      super.getData(znode, watcher, callback, context);
+    }
+  }
+
+  /** Else the superclass would go on connecting after it was closed. */
+  @Override
+  public void waitForConnection() throws KeeperException, InterruptedException {
+    if (!closed) {
+      super.waitForConnection();
+    }
+  }
+
+  @Override
+  public synchronized void close() throws InterruptedException {
+    closed = true;
+    super.close();
+    if (session != null) {
+      session.close();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package coref.cluster.voter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.node.DurableFiles;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.zookeeper.Ensemble;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A voter's files: {@code voter/ID/} in the node's folder. */
+final class VoterFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterFolder.class);
+  private static final int SNAPSHOTS_KEPT = 3;
+  private static final String DATA = "version-2";
+
+  /** A silent leader is given up after 3 s (syncLimit). */
+  private static final String SETTINGS =
+      """
+      tickTime=500
+      syncLimit=6
+      initLimit=14
+      connectToLearnerMasterLimit=5
+      maxSessionTimeout=60000
+      maxClientCnxns=0
+      reconfigEnabled=true
+      standaloneEnabled=false
+      quorum.auth.enableSasl=true
+      quorum.auth.learnerRequireSasl=true
+      quorum.auth.serverRequireSasl=true
+      quorum.cnxn.threads.size=10
+      """;
+
+  private final Path dir;
+  private final long id;
+
+  /** Opens the folder, and drops what the node kept when it voted under another id. */
+  VoterFolder(NodeConfig node, long id) throws IOException {
+    this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
+    this.id = id;
+    try (Stream<Path> all = Files.list(dir.getParent())) {
+      for (Path other : all.filter(folder -> !folder.equals(dir)).toList()) {
+        DurableFiles.deleteTree(other);
+      }
+    }
+  }
+
+  /** ZooKeeper's settings, with the voters that it saved itself unless newer ones are known. */
+  QuorumPeerConfig configure(Ensemble known) throws IOException {
+    DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
+    Path file = dir.resolve("zoo.cfg");
+    long saved = savedVersion(file);
+    Path voters =
+        dir.resolve("zoo.cfg.dynamic." + Long.toHexString(Math.max(saved, known.version())));
+    if (saved <= known.version()) {
+      DurableFiles.replace(voters, String.join("\n", known.servers()).getBytes(UTF_8));
+    }
+    if (saved < known.version()) {
+      Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
+    }
+    String settings = SETTINGS + "dataDir=" + dir + "\ndynamicConfigFile=" + voters + "\n";
+    DurableFiles.replace(file, settings.getBytes(UTF_8));
+    return parse(file);
+  }
+
+  private static long savedVersion(Path file) {
+    try {
+      return parse(file).getQuorumVerifier().getVersion();
+    } catch (IOException noneYetOrDamaged) {
+      return -1;
+    }
+  }
+
+  private static QuorumPeerConfig parse(Path file) throws IOException {
+    try {
+      QuorumPeerConfig config = new QuorumPeerConfig();
+      config.parse(file.toString());
+      return config;
+    } catch (QuorumPeerConfig.ConfigException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** ZooKeeper does not sync most snapshots, yet refuses to start without one. */
+  void sync() {
+    try {
+      Path data = dir.resolve(DATA);
+      try (Stream<Path> files = Files.list(data)) {
+        for (Path file : files.toList()) {
+          syncIfThere(file);
+        }
+      }
+      for (Path folder : List.of(data, dir, dir.getParent(), dir.getParent().getParent())) {
+        DurableFiles.sync(folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void syncIfThere(Path file) throws IOException {
+    try {
+      DurableFiles.sync(file);
+    } catch (NoSuchFileException e) {
+      // A temporary file of ZooKeeper's.
+    }
+  }
+
+  /** ZooKeeper's own purge runs hourly at best, too seldom for a small disk. */
+  void purge() throws IOException {
+    sync();
+    PurgeTxnLog.purge(dir.toFile(), dir.toFile(), SNAPSHOTS_KEPT);
+  }
+
+  /** In one step, so that the next start finds all of the voter's data or none. */
+  void setAsideAndHalt(String differsFrom) {
+    Path kept = dir.resolve("differed");
+    LOG.error(
+        "This voter's tree differs from {}. It will copy the leader's. Its files are kept in {}: please report this",
+        differsFrom,
+        kept);
+    try {
+      DurableFiles.deleteTree(kept);
+      Files.move(dir.resolve(DATA), kept);
+    } catch (IOException e) {
+      LOG.error("Could not move the voter's files: check the disk", e);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+
+  void delete() throws IOException {
+    DurableFiles.deleteTree(dir);
+  }
+}

@@ -1,0 +1,60 @@
+package coref.cluster.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.txn.ErrorTxn;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FailStopLogTest {
+  @TempDir File dir;
+
+  @Test
+  void aLogIsReplayedAcrossLeaders() throws IOException {
+    write(0, 0x1_00000001L, 0x1_00000002L, 0x3_00000001L, 0x3_00000002L);
+    assertThat(replay()).isEqualTo(0x3_00000002L);
+  }
+
+  @Test
+  void aLogWithAHoleIsRefused() throws IOException {
+    write(0, 0x1_00000001L, 0x1_00000002L, 0x3_00000009L);
+    assertThatThrownBy(this::replay).hasMessageContaining("between 0x100000002 and 0x300000009");
+  }
+
+  @Test
+  void aHoleThatASnapshotCoversDoesNoHarm() throws IOException {
+    write(0x3_00000008L, 0x1_00000001L, 0x1_00000002L, 0x3_00000009L);
+    assertThat(replay()).isEqualTo(0x3_00000009L);
+  }
+
+  private void write(long snapshot, long... transactions) throws IOException {
+    FailStopLog log = new FailStopLog(dir);
+    DataTree tree = new DataTree();
+    tree.lastProcessedZxid = snapshot;
+    log.save(tree, new ConcurrentHashMap<>(), false);
+    for (long zxid : transactions) {
+      TxnHeader header = new TxnHeader(1, 1, zxid, 0, OpCode.error);
+      log.append(new Request(1, 1, OpCode.error, header, new ErrorTxn(0), zxid));
+    }
+    log.commit();
+    log.close();
+  }
+
+  private long replay() throws IOException {
+    FailStopLog log = new FailStopLog(dir);
+    try {
+      return log.restore(new DataTree(), new HashMap<>(), (header, transaction, digest) -> {});
+    } finally {
+      log.close();
+    }
+  }
+}

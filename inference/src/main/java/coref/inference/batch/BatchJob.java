@@ -1,0 +1,131 @@
+package coref.inference.batch;
+
+import coref.inference.rounds.Distributor;
+import coref.inference.rounds.Models;
+import coref.inference.rounds.Settings;
+import coref.inference.rounds.Source;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.inference.stage.BatchWorkers;
+import coref.inference.stage.Pipeline;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import coref.model.Model;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * Resolves a corpus with no log and no snapshots: the workers keep all rows. The answer depends on
+ * the mentions, the settings and the number of shards, and not on where the stages run.
+ */
+public class BatchJob {
+  private static final Source NOTHING = (part, parts, consumer) -> {};
+
+  private final BatchWorkers workers;
+  private final Models models;
+  private final Distributor distributor;
+  private final Tally totals = new Tally();
+  private final List<Tally> rounds = new ArrayList<>();
+  private UnaryOperator<Stage> interceptor = stage -> stage;
+  private Resolution resolution = Resolution.EMPTY;
+
+  /** With a null model, one is fitted. */
+  public BatchJob(BatchWorkers workers, Models models, Settings settings, Model model) {
+    this.workers = workers;
+    this.models = models;
+    // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
+    distributor = new Distributor(models, settings.withMostBytes(Long.MAX_VALUE / 4), model);
+  }
+
+  /** Tells the observer of each stage as it begins. */
+  public void observe(Consumer<Stage> observer) {
+    intercept(
+        stage -> {
+          observer.accept(stage);
+          return stage;
+        });
+  }
+
+  /** Runs what the interceptor makes of each stage in its place. */
+  public void intercept(UnaryOperator<Stage> interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Takes up the mentions, and goes on until the search has settled. */
+  public Resolution resolve(Source source) {
+    advance(source, false);
+    while (!resolution.settled()) {
+      advance();
+    }
+    return resolution;
+  }
+
+  /** One epoch without new mentions. */
+  public Resolution advance() {
+    return advance(NOTHING, false);
+  }
+
+  /** One epoch. */
+  public Resolution advance(Source source, boolean refit) {
+    Workers observed =
+        new Workers() {
+          @Override
+          public Sharding sharding() {
+            return workers.sharding();
+          }
+
+          @Override
+          public Tally run(Stage stage) {
+            return workers.run(interceptor.apply(stage));
+          }
+        };
+    Pipeline pipeline = new Pipeline(observed);
+    Distributor.Outcome outcome = distributor.advance(pipeline, resolution, source, refit);
+    pipeline.flush();
+    workers.endEpoch();
+    totals.add(outcome.totals());
+    rounds.addAll(outcome.rounds());
+    resolution = outcome.resolution();
+    return resolution;
+  }
+
+  public Resolution resolution() {
+    return resolution;
+  }
+
+  public Model model() {
+    return models.load(resolution.model().address());
+  }
+
+  /** The counts of all epochs so far. */
+  public Tally totals() {
+    return totals;
+  }
+
+  public List<Tally> rounds() {
+    return rounds;
+  }
+
+  /** The entities likeliest to have swallowed others, the worst first. */
+  public List<Suspect> suspects(int limit) {
+    return SuspectSearch.run(workers, models, resolution, limit);
+  }
+
+  /** Gives the id and the entity of each mention on one shard. */
+  public static void forEachAssignment(Lookup shard, ObjLongConsumer<String> consumer) {
+    shard
+        .rows()
+        .scan(
+            Tables.MENTIONS,
+            (handle, row) -> {
+              consumer.accept(Lookup.idOf(row), shard.assignment(handle).entity());
+              return true;
+            });
+  }
+}

@@ -1,0 +1,27 @@
+package coref.inference.batch;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+
+/** A file to be resolved, on any file system. Messages call it by its {@code toString}. */
+public interface InputFile extends Serializable {
+  /** The size of a pipe, which can be read only once, from its start. */
+  long UNKNOWN_SIZE = -1;
+
+  /** Its own name, or, for a file that was found in a folder, its path within that folder. */
+  String shortName();
+
+  /** Whether it was found in a folder. Spark leaves empty files there, which are no mistake. */
+  boolean inFolder();
+
+  long size();
+
+  InputStream open(long position) throws IOException;
+
+  /** Whether a path within a folder is Hadoop's bookkeeping, such as _SUCCESS or a checksum. */
+  static boolean isHidden(String pathInFolder) {
+    String path = "/" + pathInFolder;
+    return path.contains("/_") || path.contains("/.");
+  }
+}

@@ -1,0 +1,57 @@
+package coref.inference.batch;
+
+import coref.model.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A file or a pipe on this machine. */
+public record LocalFile(String path, String shortName, boolean inFolder, long size)
+    implements InputFile {
+
+  /** The file, or all files below it if it is a folder. */
+  public static List<InputFile> list(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(of(path));
+    }
+    List<InputFile> files = new ArrayList<>();
+    try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : all.filter(Files::isRegularFile).sorted().toList()) {
+        String name = path.relativize(file).toString();
+        if (!InputFile.isHidden(name) && Files.size(file) > 0) {
+          files.add(new LocalFile(file.toString(), name, true, Files.size(file)));
+        }
+      }
+    }
+    if (files.isEmpty()) {
+      throw new BadInputException(path + ": the folder holds no files; check the path");
+    }
+    return files;
+  }
+
+  public static LocalFile of(Path file) {
+    if (Files.isDirectory(file) || !Files.isReadable(file)) {
+      throw new BadInputException(file + ": no such file, or not readable; check the path");
+    }
+    long size = Files.isRegularFile(file) ? file.toFile().length() : UNKNOWN_SIZE;
+    return new LocalFile(file.toString(), file.getFileName().toString(), false, size);
+  }
+
+  @Override
+  public InputStream open(long position) throws IOException {
+    return position == 0
+        ? Files.newInputStream(Path.of(path))
+        : Channels.newInputStream(Files.newByteChannel(Path.of(path)).position(position));
+  }
+
+  @Override
+  public String toString() {
+    return path;
+  }
+}

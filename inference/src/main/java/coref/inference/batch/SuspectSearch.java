@@ -1,0 +1,172 @@
+package coref.inference.batch;
+
+import coref.inference.rounds.Models;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Members;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+import coref.model.ByteReader;
+import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Summary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+
+/**
+ * Finds the {@link Suspect}s among the largest entities, from a few mentions of each. An entity,
+ * its pages and its mentions are on different shards, so this takes a stage for each step.
+ */
+final class SuspectSearch {
+  /** How many of the largest entities are examined, over all shards. */
+  private static final int EXAMINED = 8192;
+
+  private static final int SAMPLE = 12;
+  private static final int MIN_SIZE = 4;
+  private static final int NAMES_SHOWN = 5;
+
+  /** Two mentions contradict each other if, alone, they would lose this much by being together. */
+  private static final long CONTRADICTION = 5L * Model.NAT;
+
+  // No other stage runs between these, so they have the channels to themselves.
+  private static final int ON_PAGE = 0;
+  private static final int HANDLES = 1;
+  private static final int BODIES = 2;
+
+  private SuspectSearch() {}
+
+  /** The most suspect entities, the worst first. */
+  static List<Suspect> run(Workers workers, Models models, Resolution resolution, int limit) {
+    int generation = resolution.generation();
+    workers.run(new DrawMembers(generation));
+    workers.run(new ReadPages(generation));
+    workers.run(new FetchMentions());
+    Tally found = workers.run(new Examine(generation, models, resolution.model().address(), limit));
+    return worst(found.notes().stream().map(Suspect::fromBytes).toList(), limit);
+  }
+
+  private static List<Suspect> worst(List<Suspect> suspects, int limit) {
+    return suspects.stream().sorted(Suspect.WORST_FIRST).limit(limit).toList();
+  }
+
+  /** At an entity's home: draws members of the shard's largest entities. */
+  private record DrawMembers(int generation) implements Stage {
+    private record Entity(long id, Members members) {}
+
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      int wanted = Math.max(SAMPLE, EXAMINED / shard.sharding().shards());
+      PriorityQueue<Entity> largest =
+          new PriorityQueue<>(Comparator.comparingLong(entity -> entity.members.size()));
+      shard.scan(
+          Tables.of(generation).entities(),
+          (id, row) -> {
+            Members members = Members.readFrom(new ByteReader(row));
+            if (members.size() >= MIN_SIZE) {
+              largest.add(new Entity(id, members));
+            }
+            if (largest.size() > wanted) {
+              largest.remove();
+            }
+            return true;
+          });
+      for (Entity entity : largest) {
+        long size = entity.members.size();
+        new SplittableRandom(entity.id)
+            .longs(0, size)
+            .distinct()
+            .limit(Math.min(SAMPLE, size))
+            .forEach(place -> request(entity, place, mail));
+      }
+    }
+
+    private static void request(Entity entity, long place, Mail mail) {
+      long[] handles = entity.members.handles();
+      if (place < handles.length) {
+        mail.post(HANDLES, handles[(int) place]).fixed64(entity.id);
+        return;
+      }
+      place -= handles.length;
+      for (Members.Page page : entity.members.pages()) {
+        if (place < page.size()) {
+          mail.post(ON_PAGE, page.id()).fixed64(entity.id).varint(place);
+          return;
+        }
+        place -= page.size();
+      }
+    }
+  }
+
+  /** At a page's shard: turns places on the page into handles. */
+  private record ReadPages(int generation) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      Lookup lookup = new Lookup(shard, Tables.of(generation));
+      mail.each(HANDLES, (handle, in) -> mail.post(HANDLES, handle).fixed64(in.fixed64()));
+      mail.each(
+          ON_PAGE,
+          (page, in) -> {
+            long entity = in.fixed64();
+            mail.post(HANDLES, lookup.page(page)[(int) in.varint()]).fixed64(entity);
+          });
+    }
+  }
+
+  /** At a mention's shard: sends its body to its entity's home. */
+  private record FetchMentions() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      mail.each(
+          HANDLES,
+          (handle, in) ->
+              mail.post(BODIES, in.fixed64()).bytes(shard.get(Tables.MENTIONS, handle)));
+    }
+  }
+
+  /** At an entity's home: compares the drawn mentions, and reports the shard's worst entities. */
+  private record Examine(int generation, Models models, String modelAddress, int limit)
+      implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      Lookup lookup = new Lookup(shard, Tables.of(generation));
+      Model model = models.load(modelAddress);
+      List<Suspect> suspects = new ArrayList<>();
+      mail.byKey(
+          BODIES,
+          in -> Lookup.mentionOf(in.bytes()),
+          (entity, mentions) -> {
+            double discord = discord(mentions.stream().map(model::summarize).toList());
+            if (discord > 0) {
+              List<String> names =
+                  mentions.stream()
+                      .map(Mention::name)
+                      .distinct()
+                      .sorted()
+                      .limit(NAMES_SHOWN)
+                      .toList();
+              suspects.add(new Suspect(entity, lookup.members(entity).size(), discord, names));
+            }
+          });
+      worst(suspects, limit).forEach(suspect -> tally.note(suspect.toBytes()));
+    }
+
+    private static double discord(List<Summary> mentions) {
+      int pairs = 0;
+      int contradictions = 0;
+      for (int i = 0; i < mentions.size(); i++) {
+        for (int j = 0; j < i; j++) {
+          pairs++;
+          contradictions += mentions.get(i).gain(mentions.get(j)) < -CONTRADICTION ? 1 : 0;
+        }
+      }
+      return (double) contradictions / pairs;
+    }
+  }
+}
