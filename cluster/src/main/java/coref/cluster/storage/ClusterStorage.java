@@ -13,6 +13,7 @@ import coref.store.EpochPointer;
 import coref.store.IngestLog;
 import coref.store.Storage;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,7 @@ public final class ClusterStorage implements Storage {
     Optional<Map.Entry<Address, VoterStatus>> leader =
         voters.entrySet().stream()
             .filter(voter -> voter.getValue().leads())
-            .max(Map.Entry.comparingByValue(VoterStatus.BY_HISTORY));
+            .max(Comparator.comparing(voter -> voter.getValue().history()));
     voters
         .values()
         .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
@@ -111,6 +112,21 @@ public final class ClusterStorage implements Storage {
             .toList(),
         shortfall.count(census, up),
         census.refilling(up).stream().map(Address::toString).sorted().toList());
+  }
+
+  /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */
+  public Optional<String> outage() throws IOException {
+    Ensemble ensemble = Ensemble.known(node);
+    Map<Address, VoterStatus> heard = VoterStatus.askAll(ensemble, node.secret());
+    List<Address> silent = ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
+    if (silent.isEmpty() || heard.values().stream().anyMatch(VoterStatus::serving)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("ZooKeeper is waiting for its voters on %s, which may hold the only copy of acknowledged"
+                + " writes. Start those nodes, or mend the network. If one is gone for good, see"
+                + " \"A voter waits\" in docs/operations.md.")
+            .formatted(silent));
   }
 
   @Override

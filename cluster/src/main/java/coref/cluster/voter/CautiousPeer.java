@@ -1,20 +1,33 @@
 package coref.cluster.voter;
 
-import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Splitter;
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.cluster.node.StatusPort;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.History;
+import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -34,11 +47,17 @@ import org.slf4j.LoggerFactory;
  * since a leader can do nothing until a quorum has connected to it.
  */
 final class CautiousPeer extends QuorumPeer {
-  /** The operator's way out, when most voters are gone for good. */
-  static final String TRUST_DISK = "trust-disk";
+  /** The setting that names voters whose disks are gone for good, separated by commas. */
+  static final String LOST_VOTERS = "lost-voters";
 
   private static final Logger LOG = LoggerFactory.getLogger(CautiousPeer.class);
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(15);
+
+  /**
+   * How long a voter that has made its roll call holds its ballot for the others to make theirs.
+   */
+  private static final long ROLL_CALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  private static final long LOG_AGAIN_NANOS = SECONDS.toNanos(30);
   private static final long ASK_AGAIN_MILLIS = 250;
   private static final int GATHER_TICKS = 5;
 
@@ -48,23 +67,33 @@ final class CautiousPeer extends QuorumPeer {
   private final NodeConfig node;
   private final Secret secret;
   private final VoterFolder folder;
-  private final long startedNanos = System.nanoTime();
+  private final Set<Address> lost;
   private volatile boolean caughtUp;
   private volatile boolean resigned;
 
-  /** Null until the witnesses {@linkplain Witnesses#makeRollCall make one}. */
-  private volatile Witnesses rollCall;
+  /** Empty until it has made a {@link Witnesses#rollCall}. */
+  private volatile Optional<History> rollCall = Optional.empty();
 
   private long rollCallNanos;
   private boolean hasVoted;
 
-  /** As of the last change of leader. Null until the disk has been read. */
-  private volatile VoterStatus atLastChange;
+  /** Null until the disk has been read. */
+  private volatile Role role;
+
+  /** Replaced as a whole, so that no status mixes two leaders. */
+  private record Role(History history, long promisedBefore, long leader, boolean level) {}
 
   CautiousPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
     this.secret = node.secret();
     this.folder = folder;
+    this.lost =
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(node.setting(LOST_VOTERS).orElse(""))
+            .map(Address::parse)
+            .collect(toSet());
   }
 
   @Override
@@ -88,30 +117,31 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   Optional<VoterStatus> status() {
-    VoterStatus then = atLastChange;
-    if (then == null) {
-      return Optional.empty();
+    while (true) {
+      Role now = role;
+      Optional<VoterStatus> status = Optional.ofNullable(now).map(this::status);
+      // Or else it could tell a promise to its next leader as one to its last.
+      if (Objects.equals(now, role)) {
+        return status;
+      }
     }
-    return Optional.of(
-        then.leader() == getMyId()
-            ? status(term(), getZkDb().getDataTreeLastProcessedZxid(), getMyId())
-            : status(then.term(), then.zxid(), then.leader()));
   }
 
-  private VoterStatus status(long term, long zxid, long leader) {
+  private VoterStatus status(Role now) {
     DigestedTree tree = tree();
-    boolean level = getZabState() == ZabState.BROADCAST;
+    long promised = read(this::getAcceptedEpoch);
+    boolean leads = now.level && now.leader == getMyId();
     return new VoterStatus(
         getMyId(),
         ensemble(),
-        term,
-        zxid,
-        leader,
+        leads ? new History(term(), tree.lastProcessedZxid) : now.history,
+        promised > now.promisedBefore ? promised : 0,
+        now.leader,
         caughtUp,
-        rollCall != null,
-        level && (leader == getMyId() || tree.agreement() == SAME),
+        rollCall.isPresent(),
+        now.level,
         tree.agreement(),
-        level ? tree.digests() : new TreeMap<>());
+        now.level ? tree.digests() : new TreeMap<>());
   }
 
   Ensemble ensemble() {
@@ -127,6 +157,9 @@ final class CautiousPeer extends QuorumPeer {
     } else if (state == ZabState.BROADCAST) {
       caughtUp = true;
       LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
+    }
+    if (role != null) {
+      role = new Role(role.history, role.promisedBefore, role.leader, state == ZabState.BROADCAST);
     }
   }
 
@@ -155,12 +188,14 @@ final class CautiousPeer extends QuorumPeer {
   }
 
   private void noteLeader(long leader) {
-    atLastChange = status(term(), getLastLoggedZxid(), leader);
+    role =
+        new Role(
+            new History(term(), getLastLoggedZxid()), read(this::getAcceptedEpoch), leader, false);
   }
 
   @Override
   protected Election makeLEStrategy() {
-    boolean lostFollowers = caughtUp && atLastChange.leader() == getMyId();
+    boolean lostFollowers = caughtUp && role.leader == getMyId();
     long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * SIT_OUT_MILLIS : SIT_OUT_MILLIS;
     Election election =
         new ReachableElection(
@@ -180,25 +215,24 @@ final class CautiousPeer extends QuorumPeer {
 
   private Vote elect(Election election) throws InterruptedException {
     noteLeader(NOBODY);
-    boolean trusted = caughtUp || node.setting(TRUST_DISK).isPresent();
-    if (!trusted) {
+    if (!caughtUp) {
       folder.sync();
       awaitWitnesses();
     }
     standDownIfStrayed();
     Vote vote = election.lookForLeader();
-    if (vote == null || trusted || vouchedFor(vote.getId())) {
+    if (vote == null || caughtUp || isVouchedFor(vote.getId())) {
       return vote;
     }
     LOG.warn("Voter {} was elected, but may lack writes: voting again", vote.getId());
     setPeerState(ServerState.LOOKING);
     Thread.sleep(ASK_AGAIN_MILLIS);
-    return new Vote(getMyId(), atLastChange.zxid(), atLastChange.term());
+    return new Vote(getMyId(), role.history.zxid(), role.history.term());
   }
 
   /** Elected, it would hand its tree to every follower that needs a snapshot. */
   private void standDownIfStrayed() {
-    if (tree().agreement() == STRAYED && witnesses(newestEnsemble(), NOBODY).canDoWithoutSelf()) {
+    if (tree().agreement() == STRAYED && witnesses().canDoWithoutSelf()) {
       folder.setAsideAndHalt("its own log");
     }
   }
@@ -207,50 +241,85 @@ final class CautiousPeer extends QuorumPeer {
     return (DigestedTree) getZkDb().getDataTree();
   }
 
+  /** Returns when a ballot can be of use, however long that takes. */
   private void awaitWitnesses() throws InterruptedException {
-    int reported = -1;
+    List<Address> logged = List.of();
+    long loggedNanos = System.nanoTime();
     while (true) {
-      Witnesses heard = witnesses(newestEnsemble(), NOBODY);
-      if (rollCall == null && heard.makeRollCall()) {
-        rollCall = heard;
+      Witnesses heard = witnesses();
+      if (rollCall.isEmpty()) {
         rollCallNanos = System.nanoTime();
       }
-      if (rollCall == null
-          ? heard.enough(waitedLong(startedNanos)) && heard.ofOneMind()
-          : hasVoted || heard.readyAfterRollCall() || waitedLong(rollCallNanos)) {
-        hasVoted = rollCall != null;
+      // Each roll call is enough by itself, so the one that asks least of a leader is kept.
+      rollCall = Stream.concat(rollCall.stream(), heard.rollCall().stream()).min(naturalOrder());
+      if (heard.offerLeader(status(role), rollCall)
+          && (rollCall.isEmpty()
+              || hasVoted
+              || heard.readyAfterRollCall()
+              || System.nanoTime() - rollCallNanos > ROLL_CALL_TIMEOUT_NANOS)) {
+        hasVoted = rollCall.isPresent();
         return;
       }
-      if (heard.others().size() != reported) {
-        reported = heard.others().size();
-        LOG.info(
-            "Waiting to vote: {} of {} other voters answer", reported, reported + heard.absent());
+      List<Address> awaited = heard.awaited();
+      if (!awaited.isEmpty()
+          && (!awaited.equals(logged) || System.nanoTime() - loggedNanos > LOG_AGAIN_NANOS)) {
+        logWaiting(heard);
+        logged = awaited;
+        loggedNanos = System.nanoTime();
       }
       Thread.sleep(ASK_AGAIN_MILLIS);
     }
   }
 
-  private boolean vouchedFor(long leaderId) {
-    Ensemble ensemble = newestEnsemble();
-    Witnesses witnesses = witnesses(ensemble, leaderId);
-    // The leader is asked last, so that writes made meanwhile cannot put it behind.
+  private static void logWaiting(Witnesses heard) {
+    LOG.warn(
+        "Waiting to vote: {} of {} other voters answer. Those on {} do not, and may hold the only"
+            + " copy of acknowledged writes. Start them. If one is gone for good, see \"A voter"
+            + " waits\" in docs/operations.md",
+        heard.others().size(),
+        heard.others().size() + heard.awaited().size(),
+        heard.awaited());
+  }
+
+  private boolean isVouchedFor(long leaderId) {
+    Witnesses witnesses = witnesses();
     Optional<VoterStatus> leader =
         leaderId == getMyId()
             ? status()
-            : Optional.ofNullable(ensemble.byId().get(leaderId))
-                .flatMap(at -> StatusPort.ask(at, Port.VOTER_STATUS, secret, VoterStatus.class));
+            : witnesses.others().stream().filter(it -> it.id() == leaderId).findAny();
     return leader
-        .filter(witnesses::noneAheadOf)
-        .filter(
-            it ->
-                witnesses.enough(waitedLong(startedNanos))
-                    || (rollCall != null && rollCall.noneAheadOf(it)))
+        .filter(it -> witnesses.vouchFor(it, rollCall))
+        // A voter that has been replaced must not come back under its old id.
         .filter(it -> node.address().equals(it.ensemble().all().get(getMyId())))
         .isPresent();
   }
 
-  private Witnesses witnesses(Ensemble ensemble, long leader) {
-    return Witnesses.of(ensemble, getMyId(), leader, VoterStatus.askAll(ensemble, secret).values());
+  /**
+   * One round of questions for {@link Witnesses#keepPromisesTo}. It does not wait for the silent
+   * once enough have answered, since the last leader is often one of them.
+   */
+  boolean hasPromises() throws InterruptedException {
+    Ensemble ensemble = ensemble();
+    BlockingQueue<Optional<VoterStatus>> answers = new LinkedBlockingQueue<>();
+    for (Address voter : ensemble.voters()) {
+      var unused =
+          StatusPort.askSoon(voter, Port.VOTER_STATUS, secret, VoterStatus.class)
+              .handle(
+                  (status, failure) -> answers.add(failure == null ? status : Optional.empty()));
+    }
+    List<VoterStatus> heard = new ArrayList<>();
+    for (int left = ensemble.size(); left > 0; left--) {
+      answers.take().ifPresent(heard::add);
+      if (Witnesses.of(ensemble, getMyId(), heard, lost).keepPromisesTo(status(role))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Witnesses witnesses() {
+    Ensemble ensemble = newestEnsemble();
+    return Witnesses.of(ensemble, getMyId(), VoterStatus.askAll(ensemble, secret).values(), lost);
   }
 
   /** An old disk also names old voters. The supervisor may have heard of newer ones. */
@@ -263,13 +332,14 @@ final class CautiousPeer extends QuorumPeer {
     }
   }
 
-  private static boolean waitedLong(long sinceNanos) {
-    return System.nanoTime() - sinceNanos > PATIENCE_NANOS;
+  private long term() {
+    return read(this::getCurrentEpoch);
   }
 
-  private long term() {
+  /** ZooKeeper reads an epoch from its file once, and then from memory. */
+  private static long read(Callable<Long> epoch) {
     try {
-      return getCurrentEpoch();
+      return ZooKeepers.call(epoch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,24 +1,53 @@
 package coref.cluster.voter;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.StateSummary;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 
-/**
- * A leader admits followers one at a time. So one that falls silent while it logs in would keep all
- * the others out until the election has failed.
- */
+/** ZooKeeper's leader, with two changes to how it gathers its followers. */
 final class ImpatientLeader extends Leader {
   private static final int LOGIN_MILLIS = 1_000;
+  private static final long ASK_AGAIN_MILLIS = 100;
 
-  ImpatientLeader(QuorumPeer peer, LeaderZooKeeperServer server) throws IOException {
+  private final CautiousPeer peer;
+  private volatile boolean promisesConfirmed;
+
+  ImpatientLeader(CautiousPeer peer, LeaderZooKeeperServer server) throws IOException {
     super(peer, server);
+    this.peer = peer;
   }
 
+  /**
+   * The leader's own thread and each follower's wait here for a quorum's promises, before anybody's
+   * history is changed. They now also wait until {@link Witnesses#keepPromisesTo} holds.
+   */
+  @Override
+  public void waitForEpochAck(long id, StateSummary history)
+      throws IOException, InterruptedException {
+    super.waitForEpochAck(id, history);
+    long deadline =
+        System.nanoTime() + MILLISECONDS.toNanos((long) peer.getInitLimit() * peer.getTickTime());
+    while (!promisesConfirmed) {
+      if (peer.hasPromises()) {
+        promisesConfirmed = true;
+      } else if (System.nanoTime() - deadline > 0) {
+        throw new IOException("The voters that promised to follow this leader no longer say so");
+      } else {
+        Thread.sleep(ASK_AGAIN_MILLIS);
+      }
+    }
+  }
+
+  /**
+   * A leader admits followers one at a time. So one that falls silent while it logs in would keep
+   * all the others out until the election has failed.
+   */
   @Override
   public QuorumAuthServer getQuorumAuthServer() {
     QuorumAuthServer usual = super.getQuorumAuthServer();

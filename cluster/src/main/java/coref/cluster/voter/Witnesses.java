@@ -1,71 +1,107 @@
 package coref.cluster.voter;
 
 import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
+import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 
+import coref.cluster.node.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.History;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
- * The other voters, as heard by one that has just started and cannot vouch for its own disk.
+ * The other voters' answers to one round of questions, and the rule by which a voter that has just
+ * started decides from them which leader it may join. Its disk may be an old copy, or empty, so it
+ * may have forgotten what it acknowledged and promised. It joins a leader only if
  *
- * <p>A write that it once acknowledged is on a quorum, so on {@code quorum - 1} of the others. Any
- * {@code size - quorum + 1} of the others include one of those. A leader that is behind none of
- * them therefore has the write, whether or not this voter still does.
+ * <ol>
+ *   <li>a quorum is level with that leader already, without this voter, as in the recovery protocol
+ *       of Viewstamped Replication (Liskov and Cowling, 2012); or
+ *   <li>it has heard <i>every</i> other voter at a time when none had a leader (a roll call), and
+ *       the leader is behind none of them. That is how a cluster is founded, and how it returns
+ *       from a loss of power.
+ * </ol>
+ *
+ * <p>And a new leader begins its term only once it has {@linkplain #keepPromisesTo asked again} for
+ * the promises that it was given. No timeout weakens any of this. An acknowledged write then
+ * survives for as long as fewer voters than a quorum have old or empty disks at once. {@code
+ * RecoveryModelTest} checks that.
+ *
+ * @param lost the voters whose disks the operator has declared gone. If silent, each counts as a
+ *     voter with an empty disk
  */
-record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others) {
+record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others, Set<Address> lost) {
 
-  /** One that follows another leader is left out: it may hold more than it tells. */
-  static Witnesses of(Ensemble ensemble, long self, long leader, Collection<VoterStatus> heard) {
+  /** Leaves out the voter itself, and those that have no vote yet. */
+  static Witnesses of(
+      Ensemble ensemble, long self, Collection<VoterStatus> heard, Set<Address> lost) {
     return new Witnesses(
         ensemble,
         self,
         heard.stream()
             .filter(voter -> voter.id() != self && ensemble.byId().containsKey(voter.id()))
-            .filter(
-                voter ->
-                    leader == VoterStatus.NOBODY
-                        || voter.leader() == VoterStatus.NOBODY
-                        || voter.leader() == leader)
-            .toList());
+            .toList(),
+        lost);
   }
 
   /**
-   * Witnesses that have just started too may have old disks themselves, so then all are awaited.
-   * That is how a cluster is founded, and how it returns from losing power.
+   * Whether a voter that has not caught up since it started may join this leader, or be it.
    *
-   * @param waitedLong whether to give up on the absent, so that one dead voter cannot keep the rest
-   *     down. A write is then lost only if all of its copies are: on old disks or absent ones
+   * @param rollCall the result of its {@link #rollCall}, if it has made one
    */
-  boolean enough(boolean waitedLong) {
-    int needed = needed();
-    return others.stream().filter(VoterStatus::caughtUp).count() >= needed
-        || absent() == 0
-        || (waitedLong && others.stream().filter(voter -> voter.term() > 0).count() >= needed);
+  boolean vouchFor(VoterStatus leader, Optional<History> rollCall) {
+    return isServedByQuorum(leader.id())
+        || rollCall.filter(leader.history()::isAtLeast).isPresent();
   }
 
   /**
-   * Whether enough of them follow one leader, or look for one. Otherwise this voter's ballot could
-   * elect a leader that it must then refuse, and keep the others apart in two hopeful minorities.
+   * The newest history, if all have answered and none has a leader. No write is under way then, so
+   * it covers all that this voter ever acknowledged, and still does when one of them is lost later.
    */
-  boolean ofOneMind() {
-    return others.stream().collect(groupingBy(VoterStatus::leader, counting())).values().stream()
-        .anyMatch(voters -> voters >= needed());
-  }
-
-  int absent() {
-    return ensemble.size() - others.size() - (ensemble.byId().containsKey(self) ? 1 : 0);
+  Optional<History> rollCall() {
+    return awaited().isEmpty() && others.stream().allMatch(voter -> voter.leader() == NOBODY)
+        ? Optional.of(
+            others.stream()
+                .map(VoterStatus::history)
+                .max(Comparator.naturalOrder())
+                .orElse(History.EMPTY))
+        : Optional.empty();
   }
 
   /**
-   * Whether all are here and none has a leader. No write is under way then, so what they tell
-   * covers all that this voter ever acknowledged, and stays true when one of them is lost.
+   * Whether this voter, as a new leader, still has a quorum's promises. ZooKeeper counts them as
+   * they come, so the first may have been forgotten when the last arrives, and its sender may be
+   * acknowledging the old leader's writes again.
    */
-  boolean makeRollCall() {
-    return absent() == 0 && others.stream().allMatch(it -> it.leader() == VoterStatus.NOBODY);
+  boolean keepPromisesTo(VoterStatus leader) {
+    long keeping =
+        others.stream()
+            .filter(it -> it.leader() == self && it.promised() == leader.promised())
+            .filter(it -> leader.history().isAtLeast(it.history()))
+            .count();
+    return keeping + 1 >= ensemble.quorum();
+  }
+
+  /** Those that a roll call lacks. */
+  List<Address> awaited() {
+    return ensemble.byId().entrySet().stream()
+        .filter(voter -> voter.getKey() != self && !lost.contains(voter.getValue()))
+        .filter(voter -> others.stream().noneMatch(other -> other.id() == voter.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /**
+   * Whether an election could end in a leader that this voter would join. If not, its ballot would
+   * only help to elect one that it must then refuse.
+   */
+  boolean offerLeader(VoterStatus self, Optional<History> rollCall) {
+    return vouchFor(self, rollCall) || others.stream().anyMatch(it -> vouchFor(it, rollCall));
   }
 
   /**
@@ -74,20 +110,21 @@ record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others) {
    */
   boolean readyAfterRollCall() {
     return others.stream().anyMatch(VoterStatus::caughtUp)
-        || (absent() == 0 && others.stream().allMatch(VoterStatus::heardAll));
+        || (awaited().isEmpty() && others.stream().allMatch(VoterStatus::heardAll));
   }
 
   /** Whether this voter's disk can go: all that it acknowledged is in the sound tree of another. */
   boolean canDoWithoutSelf() {
-    return others.stream().filter(it -> it.term() > 0 && it.agreement() == SAME).count()
-        >= needed();
+    return others.stream().filter(it -> it.history().term() > 0 && it.agreement() == SAME).count()
+        > ensemble.size() - ensemble.quorum();
   }
 
-  private int needed() {
-    return ensemble.size() - ensemble.quorum() + 1;
-  }
-
-  boolean noneAheadOf(VoterStatus leader) {
-    return others.stream().allMatch(voter -> VoterStatus.BY_HISTORY.compare(voter, leader) <= 0);
+  private boolean isServedByQuorum(long leader) {
+    List<Long> level =
+        others.stream()
+            .filter(voter -> voter.level() && voter.leader() == leader)
+            .map(VoterStatus::id)
+            .toList();
+    return level.contains(leader) && level.size() >= ensemble.quorum();
   }
 }

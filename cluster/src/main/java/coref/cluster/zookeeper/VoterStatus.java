@@ -4,31 +4,32 @@ import coref.cluster.node.Address;
 import coref.cluster.node.Port;
 import coref.cluster.node.Secret;
 import coref.cluster.node.StatusPort;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
 
 /**
  * What a voter tells on its {@link StatusPort}.
  *
- * @param term what ZooKeeper calls its current epoch; 0 on an empty disk
- * @param zxid its last transaction. A follower tells the one that it had when it chose its leader
+ * @param history its own as it is now if it leads a quorum, or else as it was when it last chose or
+ *     lost a leader
+ * @param promised the term that it has promised this leader since it chose it, or 0. ZooKeeper
+ *     calls that its accepted epoch
  * @param leader the id of the voter that it follows, its own if it leads, or {@link #NOBODY}
  * @param caughtUp whether it has been level with a leader since its process started. If not, its
  *     disk may be an old copy
  * @param heardAll whether it has heard every other voter at a time when none had a leader
- * @param serving whether it is level with its leader now, in a quorum, and has the leader's tree
+ * @param level whether it is level with its leader now, in a quorum
  * @param digests of its tree, after some of the latest transactions
  */
 public record VoterStatus(
     long id,
     Ensemble ensemble,
-    long term,
-    long zxid,
+    History history,
+    long promised,
     long leader,
     boolean caughtUp,
     boolean heardAll,
-    boolean serving,
+    boolean level,
     Agreement agreement,
     SortedMap<Long, Long> digests) {
   /** How a voter's tree compares with the digest in the last transaction that it applied. */
@@ -42,9 +43,24 @@ public record VoterStatus(
 
   public static final long NOBODY = -1;
 
-  /** The order in which ZooKeeper prefers leaders. */
-  public static final Comparator<VoterStatus> BY_HISTORY =
-      Comparator.comparingLong(VoterStatus::term).thenComparingLong(VoterStatus::zxid);
+  /**
+   * How far a voter's log reaches, in the order in which ZooKeeper prefers leaders.
+   *
+   * @param term what ZooKeeper calls its current epoch; 0 on an empty disk
+   * @param zxid its last transaction
+   */
+  public record History(long term, long zxid) implements Comparable<History> {
+    public static final History EMPTY = new History(0, 0);
+
+    @Override
+    public int compareTo(History other) {
+      return term == other.term ? Long.compare(zxid, other.zxid) : Long.compare(term, other.term);
+    }
+
+    public boolean isAtLeast(History other) {
+      return compareTo(other) >= 0;
+    }
+  }
 
   /** Those that answer, joining ones too, under the ids that the ensemble gives them. */
   public static Map<Address, VoterStatus> askAll(Ensemble ensemble, Secret secret) {
@@ -54,11 +70,16 @@ public record VoterStatus(
     return answers;
   }
 
+  /** Whether it is level with its leader, and has the leader's tree. */
+  public boolean serving() {
+    return level && (leader == id || agreement == Agreement.SAME);
+  }
+
   public boolean leads() {
     return follows(id);
   }
 
   public boolean follows(long voter) {
-    return serving && leader == voter;
+    return serving() && leader == voter;
   }
 }

@@ -83,6 +83,10 @@ class StorageFaultsTest {
       }
       assertThatThrownBy(rig.storage(2).pointer()::latest).isInstanceOf(IOException.class);
 
+      assertThat(rig.storage(2).outage().orElseThrow())
+          .contains(rig.node(0).address().toString(), rig.node(1).address().toString())
+          .doesNotContain(rig.node(2).address().toString());
+
       rig.start(0, 1);
       assertThat(Rig.retry(storage.pointer()::latest)).isEqualTo(next);
       rig.awaitBookies(rig.cluster.nodes());

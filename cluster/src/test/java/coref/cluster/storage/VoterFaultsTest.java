@@ -60,6 +60,47 @@ class VoterFaultsTest {
   }
 
   /**
+   * Voters 3, 4 and 5 alone log a znode. Then 3 returns with an old disk and 4 with an empty one.
+   * The four must wait for 5, until the operator says that it is gone.
+   */
+  @Test
+  void restartedVotersWaitForTheLastUntilItIsDeclaredLost() throws Exception {
+    try (Voters voters = new Voters(dir, 5)) {
+      voters.awaitServing(1, 2, 3, 4, 5);
+      voters.kill(1, 2);
+      voters.pause(3);
+      String[] copy = {"cp", "-a", folder(voters, 3).toString(), dir + "/old"};
+      assertThat(new ProcessBuilder(copy).start().waitFor()).isZero();
+      voters.resume(3);
+      ZooKeeper session = voters.session(5);
+      create(session, "/written", 0);
+
+      voters.kill(3, 4, 5);
+      DurableFiles.deleteTree(folder(voters, 3));
+      Files.move(dir.resolve("old"), folder(voters, 3));
+      DurableFiles.deleteTree(folder(voters, 4));
+      String awaited = voters.node(5).address().toString();
+      for (int id : voters.others(5)) {
+        voters.start(id);
+      }
+      for (int id : voters.others(5)) {
+        Path log = voters.node(id).path("logs/voter.log");
+        Rig.await("the wait", () -> Files.readString(log).contains("Those on [" + awaited + "]"));
+      }
+      voters.start(5);
+      voters.awaitServing(1, 2, 3, 4, 5);
+      assertThat(has(voters.session(3), "/written")).isTrue();
+
+      voters.kill(1, 2, 3, 4, 5);
+      for (int id : voters.others(5)) {
+        voters.set(id, "lost-voters", awaited);
+        voters.start(id);
+      }
+      assertThat(has(voters.session(4), "/written")).isTrue();
+    }
+  }
+
+  /**
    * Voter 3 catches up by a snapshot, and so never logs some znodes. Then it leads two old disks.
    */
   @Test

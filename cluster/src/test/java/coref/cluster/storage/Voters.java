@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.Jvm;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.NodeConfig;
@@ -8,6 +10,7 @@ import coref.cluster.node.StatusPort;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,8 +67,19 @@ final class Voters implements AutoCloseable {
     return processes.get(id).isAlive();
   }
 
-  void kill(int id) throws InterruptedException {
-    processes.get(id).destroyForcibly().waitFor();
+  void kill(int... ids) throws InterruptedException {
+    for (int id : ids) {
+      processes.get(id).destroyForcibly().waitFor();
+    }
+  }
+
+  /** Changes a setting, for the voter's next start. */
+  void set(int id, String setting, String value) throws IOException {
+    ObjectMapper json = new ObjectMapper();
+    File file = node(id).path("node.json").toFile();
+    JsonNode config = json.readTree(file);
+    config.withObjectProperty("settings").put(setting, value);
+    json.writeValue(file, config);
   }
 
   /** A signal takes effect only when the process next runs. */

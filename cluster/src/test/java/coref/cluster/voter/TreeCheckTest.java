@@ -31,7 +31,8 @@ class TreeCheckTest {
       Agreement agreement = same ? SAME : ofThoseThatDiffer;
       heard.put(
           FIVE.voters().get(id - 1),
-          new VoterStatus(id, FIVE, 1, 0, 1, true, true, same, agreement, digests));
+          new VoterStatus(
+              id, FIVE, new VoterStatus.History(1, 0), 1, 1, true, true, true, agreement, digests));
     }
     return FIVE.byId().keySet().stream()
         .filter(id -> TreeCheck.against(FIVE.byId().get(id), FIVE, heard).isPresent())

@@ -8,66 +8,88 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.cluster.node.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.Agreement;
+import coref.cluster.zookeeper.VoterStatus.History;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** As heard by voter 1 of five, after voter 5 was elected. */
+/** As heard by voter 1 of five. {@link RecoveryModelTest} checks that the rule is safe. */
 class WitnessesTest {
   private static final Ensemble FIVE =
       Ensemble.founders(IntStream.range(0, 5).mapToObj(i -> new Address("h" + i, 100)).toList());
+  private static final History WRITTEN = new History(3, 30);
+  private static final Optional<History> NO_ROLL_CALL = Optional.empty();
 
-  private static VoterStatus voter(long id, long term, long zxid, long leader, boolean caughtUp) {
+  private static VoterStatus looking(long id, History history, boolean heardAll, Agreement tree) {
     return new VoterStatus(
-        id, FIVE, term, zxid, leader, caughtUp, false, caughtUp, SAME, new TreeMap<>());
-  }
-
-  private static VoterStatus afterRollCall(long id) {
-    return new VoterStatus(id, FIVE, 0, 0, NOBODY, false, true, false, SAME, new TreeMap<>());
-  }
-
-  private static VoterStatus running(long id) {
-    return voter(id, 3, 30, 5, true);
+        id, FIVE, history, 0, NOBODY, false, heardAll, false, tree, new TreeMap<>());
   }
 
   private static VoterStatus restarted(long id) {
-    return voter(id, 3, 30, NOBODY, false);
+    return looking(id, WRITTEN, false, SAME);
   }
 
   private static VoterStatus empty(long id) {
-    return voter(id, 0, 0, NOBODY, false);
+    return looking(id, History.EMPTY, false, SAME);
+  }
+
+  private static VoterStatus afterRollCall(long id) {
+    return looking(id, History.EMPTY, true, SAME);
+  }
+
+  /** Level with voter 5. */
+  private static VoterStatus running(long id) {
+    return new VoterStatus(id, FIVE, WRITTEN, 3, 5, true, false, true, SAME, new TreeMap<>());
   }
 
   private static Witnesses heard(VoterStatus... voters) {
-    return Witnesses.of(FIVE, 1, 5, List.of(voters));
+    return Witnesses.of(FIVE, 1, List.of(voters), Set.of());
   }
 
   @Test
-  void threeRunningVotersAreEnoughAndTwoNeverAre() {
-    assertThat(heard(running(3), running(4), running(5)).enough(false)).isTrue();
-    assertThat(heard(restarted(1), running(4), running(5)).enough(true)).isFalse();
+  void aLeaderAndTwoOtherFollowersAreEnoughAndOneIsNot() {
+    assertThat(heard(running(3), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isTrue();
+    assertThat(heard(running(1), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
   }
 
   @Test
-  void aClusterIsFoundedOnlyByAllItsVoters() {
-    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).enough(false)).isTrue();
-    assertThat(heard(empty(3), empty(4), empty(5)).enough(true)).isFalse();
-  }
-
-  @Test
-  void afterLosingPowerOneAbsentVoterIsGivenUpOnlyAfterAWait() {
-    Witnesses three = heard(restarted(3), restarted(4), restarted(5));
-    assertThat(three.enough(false)).isFalse();
-    assertThat(three.enough(true)).isTrue();
-    assertThat(heard(empty(3), restarted(4), restarted(5)).enough(true)).isFalse();
+  void aNewcomerWithoutAVoteIsNoWitness() {
+    assertThat(heard(running(4), running(5), running(77)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
   }
 
   @Test
   void aRollCallNeedsAllAndNoLeader() {
-    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).makeRollCall()).isTrue();
-    assertThat(heard(restarted(3), restarted(4), restarted(5)).makeRollCall()).isFalse();
-    assertThat(heard(empty(2), empty(3), empty(4), running(5)).makeRollCall()).isFalse();
+    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).rollCall()).contains(History.EMPTY);
+    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).rollCall()).contains(WRITTEN);
+    assertThat(heard(empty(2), empty(3), empty(4), running(5)).rollCall()).isEmpty();
+
+    Witnesses three = heard(restarted(3), restarted(4), restarted(5));
+    assertThat(three.rollCall()).isEmpty();
+    assertThat(three.awaited()).containsExactly(FIVE.byId().get(2L));
+  }
+
+  @Test
+  void aVoterThatIsDeclaredLostIsNotAwaitedButIsBelievedIfItAnswers() {
+    Set<Address> lost = Set.of(FIVE.byId().get(2L));
+    assertThat(Witnesses.of(FIVE, 1, List.of(empty(3), empty(4), empty(5)), lost).rollCall())
+        .contains(History.EMPTY);
+    List<VoterStatus> all = List.of(restarted(2), empty(3), empty(4), empty(5));
+    assertThat(Witnesses.of(FIVE, 1, all, lost).rollCall()).contains(WRITTEN);
+  }
+
+  @Test
+  void noBallotIsCastWhileTheVoterWithTheNewestHistoryIsAway() {
+    Optional<History> rollCall = Optional.of(WRITTEN);
+    assertThat(heard(empty(2), empty(3), empty(4)).offerLeader(empty(1), rollCall)).isFalse();
+    assertThat(heard(empty(2), restarted(5)).offerLeader(empty(1), rollCall)).isTrue();
+    assertThat(heard(empty(2), empty(3)).offerLeader(restarted(1), rollCall)).isTrue();
   }
 
   @Test
@@ -81,33 +103,8 @@ class WitnessesTest {
 
   @Test
   void aDiskCanGoOnlyIfThreeOthersHaveSoundTrees() {
-    var strayed =
-        new VoterStatus(3, FIVE, 3, 30, NOBODY, false, true, false, STRAYED, new TreeMap<>());
+    VoterStatus strayed = looking(3, WRITTEN, true, STRAYED);
     assertThat(heard(restarted(3), restarted(4), running(5)).canDoWithoutSelf()).isTrue();
     assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDoWithoutSelf()).isFalse();
-  }
-
-  @Test
-  void aNewcomerWithoutAVoteIsNoWitness() {
-    assertThat(heard(running(4), running(5), running(77)).enough(true)).isFalse();
-  }
-
-  @Test
-  void aFollowerOfAnotherLeaderIsNoWitness() {
-    VoterStatus elsewhere = voter(3, 3, 30, 2, true);
-    assertThat(heard(elsewhere, running(4), running(5)).enough(true)).isFalse();
-  }
-
-  @Test
-  void noBallotIsCastWhileTheOthersAreInTwoCamps() {
-    assertThat(heard(restarted(2), restarted(3), running(4), running(5)).ofOneMind()).isFalse();
-    assertThat(heard(restarted(2), running(3), running(4), running(5)).ofOneMind()).isTrue();
-  }
-
-  @Test
-  void aLeaderBehindAnyWitnessIsNotVouchedFor() {
-    VoterStatus laterWrite = voter(2, 3, 31, NOBODY, false);
-    assertThat(heard(laterWrite, restarted(3)).noneAheadOf(restarted(5))).isFalse();
-    assertThat(heard(empty(2), restarted(3)).noneAheadOf(restarted(5))).isTrue();
   }
 }

@@ -35,6 +35,11 @@ public interface Deployment {
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
 
+  /** Why the newest epoch cannot be learned, if that is known. May block. */
+  default Optional<String> outage() throws IOException {
+    return Optional.empty();
+  }
+
   /** The nodes and their roles, for operators. May block. */
   Map<String, Object> describe() throws IOException;
 }

@@ -1,6 +1,7 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
@@ -8,12 +9,14 @@ import coref.store.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What operators and their tools ask. */
 final class Operations {
   private static final int PATIENCE_SECONDS = 5;
   private static final int METRICS_TIMEOUT_SECONDS = 1;
+  private static final int OUTAGE_TIMEOUT_SECONDS = 2;
 
   private final Deployment deployment;
   private final Epochs epochs;
@@ -57,11 +60,22 @@ final class Operations {
   }
 
   CompletableFuture<Reply> status(Request request) {
-    return epochs.readLatest(
-        snapshot ->
-            blocking
-                .call(() -> status(snapshot, deployment.describe()))
-                .orTimeout(PATIENCE_SECONDS, SECONDS));
+    return epochs
+        .readLatest(
+            snapshot ->
+                blocking
+                    .call(() -> status(snapshot, deployment.describe()))
+                    .orTimeout(PATIENCE_SECONDS, SECONDS))
+        .exceptionallyCompose(this::explainOutage);
+  }
+
+  private CompletableFuture<Reply> explainOutage(Throwable failure) {
+    return blocking
+        .call(deployment::outage)
+        .completeOnTimeout(Optional.empty(), OUTAGE_TIMEOUT_SECONDS, SECONDS)
+        .exceptionally(unknown -> Optional.empty())
+        .thenCompose(
+            cause -> failedFuture(cause.isPresent() ? Problem.unavailable(cause.get()) : failure));
   }
 
   /** The part of the status that is cheap enough for every feed to poll. */

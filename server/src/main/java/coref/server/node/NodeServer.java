@@ -223,6 +223,11 @@ public final class NodeServer implements Deployment {
   public void wake() {}
 
   @Override
+  public Optional<String> outage() throws IOException {
+    return storage.outage();
+  }
+
+  @Override
   public Map<String, Object> describe() throws IOException {
     return cluster.describe(storage.health());
   }
