@@ -15,7 +15,7 @@ one node could stall a cluster for good while a founder or a newcomer had yet to
 
 **The roll call.** If a voter hears *all* the others while none has a leader, no write is under way, and their histories cover all that it ever
 acknowledged. That stays true when one of them is lost, so it remembers them, and follows any leader that is not behind. No voter casts a ballot
-until each says that it has heard all, or for 15 s. The return from a loss of power goes the same way.
+until each says that it has heard all, or for 15 s after its own. The return from a loss of power goes the same way.
 
 The old price remains: with one of three voters gone for good, another that restarts waits for it.
 

@@ -20,19 +20,68 @@ Only the last was built. The others were rejected by argument.
 | Copy the newest peer's files before starting | Replication of our own |
 | **Let ZooKeeper elect, and refuse a leader that the others do not vouch for** | Sometimes waits where plain ZooKeeper would go on |
 
-Every start is treated as an old disk. A write that this voter acknowledged is on two of the other four, so any three of them
-include a holder. `CautiousPeer` asks the others for their last transaction, and follows (or leads) only if the elected leader
-is behind none of at least three. A leader can do nothing until a quorum has connected to it, so this is enough. The rule is
-in `Witnesses`; the election, the copying and the log remain ZooKeeper's.
+Every start is treated as an old disk. `CautiousPeer` asks the others how far their logs reach, and follows (or leads) only if the rule in
+`Witnesses` allows the elected leader. A leader can do nothing until a quorum has connected to it, so this is enough. The election, the copying and the log remain ZooKeeper's.
 
-Witnesses that have just started may be old themselves. Then all four are awaited, and after 15 s three that are not empty
-will do. Without that limit, one dead voter and a loss of power would keep the cluster down for good. With it, a write is lost
-only when all three of its disks are old or absent. Founding a cluster is the same rule: five empty voters hear each other.
+## The first rule lost data
 
-**The price.** With two voters down, a third that restarts waits for one of them, though its disk is most likely fine.
-`--set trust-disk=true` is the operator's way out.
+A write that this voter acknowledged is on two of the other four, so any three of them include a holder. The first rule (`f378582`) therefore
+accepted a leader that was behind none of three running voters. If those had just started too, it awaited all four, but only for 15 s, so that
+one dead voter and a loss of power could not keep the cluster down. We wrote that a write is then lost "only when all three of its disks are old or absent", and took that for rare.
 
-`StorageFaultsTest.anOldDiskMakesNoQuorumAndIsRefilled` plays the scene above with real processes.
+An outside check did just that: two voters down, then the other three; two of those back with old disks, and the intact one late. 2,925 acknowledged
+mentions were lost, and two epochs were published twice with different contents. A node that is late is not rare. We had traded a promise for availability.
+
+| | |
+| --- | --- |
+| Wait longer | Any limit loses the same data, later |
+| Remove the limit and keep the rest | Our first plan. The model showed that it still loses a write, to *one* old disk (the second row below) |
+| **Join a quorum that serves without this voter, or else hear every other voter** | As Viewstamped Replication recovers. Kept |
+
+## The model
+
+`RecoveryModel` is Zab's three phases for one write, with voters that restart with their own disk, any older one or an empty one. It has no clocks, and any voter may win
+an election or go unheard. Whether a voter joins a leader, and whether a leader begins its term, is decided by calling the shipped `Witnesses`. The search is breadth-first over all states, up to
+the order of the voters. It fails if a leader serves without a write that an earlier term committed, or if two serve the same term.
+
+It broke every rule that we believed in but the last. We wrote the third and the fourth after thinking hard about the second.
+
+| rule | the shortest run that breaks it |
+| --- | --- |
+| 1. Give up on an absent voter | The outside check's, in 13 steps |
+| 2. Three running witnesses, no limit | X logs a write and returns with an old disk. Three voters without a leader vouch for X. One of them then finds the old leader again and logs the write, which commits on X's forgotten acknowledgement |
+| 3. A serving quorum, or all | X promises a new leader, forgets it, and rejoins the old leader's quorum. The new leader still counts the promise, and wins with a shorter log |
+| 4. ...and no voter joins a leader that is behind it | The same, but the leader takes its term on the forgotten promise, fails, and wins the next election with that higher term. It takes two elections |
+| 5. ...instead, the leader asks again who has promised its term | Two leaders have chosen the same term. X's promise to one passes for a promise to the other |
+| **6. ...and counts only promises made on the present connection** | None found |
+
+Runs 2 to 5 need a disk to be rolled back, and its voter to be back, while one leader's timeouts of 3 to 7 s run, or while that leader is paused. We never saw one on real processes. They are the
+faults that Michael, Ports, Sharma and Szekeres found in the recovery of Viewstamped Replication and two Paxos systems ("Recovering Shared Objects Without Stable Storage", DISC 2017). `RecoveryModelTest` keeps rules 1 to 3,
+and requires that they fail. Rules 4 and 5 were never committed.
+
+Rule 6 has no counterexample within these bounds (`RecoveryModelTest VOTERS ELECTIONS RESTARTS STALE`, one thread of a shared, busy 32-core VM):
+
+| voters | elections | restarts | stale disks at once | states | seconds | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 1 | 2 | 2 | 300,257 | about 10 | in the suite |
+| 5 | 1 | any number | 2 | 1,146,664 | 65 | |
+| 5 | 2 | 1 | 1 | 3,436,976 | 82 | |
+| 4 | 2 | 2 | 2 | 1,728,102 | 42 | |
+| 3 | 2 | any number | 1 | 189,582 | 6 | with one restart in the suite |
+
+With a majority stale it finds a loss, as it must: no disk has the write any longer.
+
+**What it does not cover:** more elections than these; changes of the voters; and a disk that is rolled back *during* another voter's round of questions, since the model takes
+a round's answers at one instant. `CautiousPeer`, which gathers the answers, and ZooKeeper itself are tested only as processes. It checks safety, not progress.
+
+**The price.** After a loss of power all five voters must return, where four did. With four voters, one down and one restarted, the cluster now waits, where it went on. An election takes one more round of
+questions. The log and the status name the voters that are awaited. The operator's way out was `trust-disk`, which switched the whole rule off for as long as it was set. It is now
+`lost-voters=ADDRESS`: that voter counts as one that answered with an empty disk, a case that the model covers.
+
+## Bookies
+
+They need no such rule, since no decision rests on a bookie's "never saw it". A stream's length is in ZooKeeper, a blob is closed by its writer, and BookKeeper's recovery, which would end a ledger
+where a bookie lacks an entry, is never run. So with two old disks of three, reads fail until the third is back, and then succeed. That is an argument, and `anOldDiskMakesNoQuorumAndIsRefilled`; it has no model.
 
 ## Replacing voters
 
@@ -54,7 +103,7 @@ list of voters in a file, and asks other supervisors while ZooKeeper is out of r
   ([Later](losing-a-leader-quickly.md) such a leader was kept from winning at all.)
 - When the leader's disk filled, four healthy voters once served nothing for 49 s. They sat in two pairs, each waiting out `initLimit` for a
   third. Some logs were lost, but the rest fit one explanation: the restarted voter gave each pair its ballot, and then refused the winner for
-  want of witnesses. It now casts none until three others are of one mind, and `initLimit` is 7 s. That split depends on a race, and no test reproduces it.
+  want of witnesses. It now casts none until there is a leader that it would join, and `initLimit` is 7 s. That split depends on a race, and no test reproduces it.
 - After ZooKeeper's leader was drained, the status named no leader, and the spare never became a voter. A leader that leaves
   names its successor without an election, and a voter noted its leader only at the end of one. So all four went on naming the old
   leader, were no witnesses for the new one, and ran no steward. The leader is now noted whenever a voter begins to lead or follow;
