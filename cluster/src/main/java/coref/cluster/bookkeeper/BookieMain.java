@@ -6,6 +6,7 @@ import coref.cluster.node.Child;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.placement.Destinations;
 import coref.cluster.placement.Placements;
 import coref.cluster.zookeeper.Membership;

@@ -1,24 +1,16 @@
 package coref.cluster.bookkeeper;
 
+import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
-import org.apache.bookkeeper.conf.AbstractConfiguration;
-import org.apache.bookkeeper.meta.AbstractZkLedgerManager;
-import org.apache.bookkeeper.meta.FlatLedgerManagerFactory;
 import org.apache.bookkeeper.meta.LedgerLayout;
-import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.LedgerMetadataListener;
-import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
-import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
@@ -27,50 +19,28 @@ import org.apache.zookeeper.ZooKeeper;
 
 /**
  * Where ledgers' metadata lies in ZooKeeper: at {@code /ledgers/F<folder>/<id>}, with a shard's
- * blobs in one {@linkplain LedgerIds#folderOf folder}.
- *
- * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In
- * BookKeeper's layouts it lists all of the cluster's. Here it lists only the folders that it has
- * ledgers of, and {@link Ensembles} keeps those few.
+ * blobs in one {@linkplain LedgerIds#folderOf folder}. So a bookie, which has ledgers of few
+ * shards, lists few folders.
  */
-public final class LedgerFolders extends AbstractZkLedgerManager {
+public final class LedgerFolders {
   static final String ROOT = "/ledgers";
 
-  private static final String FOLDER = "F";
+  public static final String FOLDER = "F";
   private static final int FOLDERS_AT_ONCE = 32;
   private static final int LEDGERS_AT_ONCE = 256;
 
-  /** BookKeeper's clients find this class by its name, which the cluster's layout holds. */
-  @SuppressWarnings("deprecation") // Only the flat layout is, and that is what we replace.
-  public static final class Factory extends FlatLedgerManagerFactory {
-    @Override
-    public LedgerManager newLedgerManager() {
-      return new LedgerFolders(Ledgers.settings(), zk, () -> listAll(zk));
-    }
-  }
+  /** Existing clusters hold this class's full name in ZooKeeper. Do not move or rename it. */
+  @SuppressWarnings("deprecation") // See the superclass.
+  public static final class Factory extends FolderLedgerManager.BaseFactory {}
 
-  private final Callable<List<Long>> ofInterest;
-
-  /** Lists, for BookKeeper, the folders of the ledgers that are of interest at the time. */
-  public LedgerFolders(
-      AbstractConfiguration<?> settings, ZooKeeper zooKeeper, Callable<List<Long>> ofInterest) {
-    super(settings, zooKeeper);
-    this.ofInterest = ofInterest;
-  }
-
-  /** A reader wants only entries that were written before it began, and so needs no watch. */
-  @Override
-  public void registerLedgerMetadataListener(long ledger, LedgerMetadataListener listener) {}
-
-  @Override
-  public void unregisterLedgerMetadataListener(long ledger, LedgerMetadataListener listener) {}
+  private LedgerFolders() {}
 
   /** What makes BookKeeper's clients use this class. */
   static byte[] layout() throws IOException {
     return new LedgerLayout(Factory.class.getName(), new Factory().getCurrentVersion()).serialize();
   }
 
-  static List<Long> listAll(ZooKeeper zooKeeper) throws IOException {
+  public static List<Long> listAll(ZooKeeper zooKeeper) throws IOException {
     sync(zooKeeper);
     return list(
         zooKeeper,
@@ -81,7 +51,7 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
   }
 
   /** The ledgers that share a folder with any of these. */
-  static List<Long> listBeside(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+  public static List<Long> listBeside(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
     return list(zooKeeper, ids.stream().map(LedgerIds::folderOf).distinct().toList());
   }
 
@@ -135,51 +105,7 @@ public final class LedgerFolders extends AbstractZkLedgerManager {
     return ROOT + "/" + FOLDER + folder;
   }
 
-  private static String znodeOf(long id) {
+  public static String znodeOf(long id) {
     return pathOf(LedgerIds.folderOf(id)) + "/" + id;
-  }
-
-  @Override
-  public String getLedgerPath(long id) {
-    return znodeOf(id);
-  }
-
-  @Override
-  protected long getLedgerId(String path) {
-    return Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
-  }
-
-  @Override
-  protected String getLedgerParentNodeRegex() {
-    return FOLDER + "\\d+";
-  }
-
-  /** All in one range, since the folders' ids are interleaved. */
-  @Override
-  public LedgerRangeIterator getLedgerRanges(long timeoutMillis) {
-    return new LedgerRangeIterator() {
-      private List<Long> left;
-
-      @Override
-      public boolean hasNext() throws IOException {
-        if (left == null) {
-          left = listBeside(zk, ZooKeepers.call(ofInterest));
-        }
-        return !left.isEmpty();
-      }
-
-      @Override
-      public LedgerRange next() {
-        LedgerRange range = new LedgerRange(new HashSet<>(left));
-        left = List.of();
-        return range;
-      }
-    };
-  }
-
-  @Override
-  public void asyncProcessLedgers(
-      Processor<Long> processor, VoidCallback done, Object context, int success, int failure) {
-    throw new UnsupportedOperationException("Only BookKeeper's auto-recovery needs this");
   }
 }

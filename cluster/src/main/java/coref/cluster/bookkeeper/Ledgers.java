@@ -8,6 +8,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.Lists;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.patches.bookkeeper.Ensembles;
+import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -57,7 +59,7 @@ public final class Ledgers implements AutoCloseable {
   static final String METADATA_URI = "zk+null://unused" + ROOT;
 
   /** Where BookKeeper registers them. */
-  static final String BOOKIES = ROOT + "/available";
+  public static final String BOOKIES = ROOT + "/available";
 
   private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
@@ -117,7 +119,7 @@ public final class Ledgers implements AutoCloseable {
     }
   }
 
-  static ClientConfiguration settings() {
+  public static ClientConfiguration settings() {
     ClientConfiguration settings = new ClientConfiguration();
     settings.setMetadataServiceUri(METADATA_URI);
     settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());

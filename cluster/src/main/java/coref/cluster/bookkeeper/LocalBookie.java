@@ -6,6 +6,11 @@ import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.cluster.patches.bookkeeper.BlobBookie;
+import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.BookieStorage;
+import coref.cluster.patches.bookkeeper.FolderLedgerManager;
+import coref.cluster.patches.bookkeeper.PromptRegistration;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +33,7 @@ import org.apache.bookkeeper.util.DiskChecker;
  * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
  * that check, and an empty one is welcome, since {@link Copies} refills both.
  */
-record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
+public record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
   private static final long MB = 1 << 20;
 
@@ -46,11 +51,11 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
     return ids;
   }
 
-  static BookieId id(Address node) {
+  public static BookieId id(Address node) {
     return BookieId.parse(node.hostAndPort(Port.BOOKIE));
   }
 
-  static Path folder(NodeConfig node) {
+  public static Path folder(NodeConfig node) {
     return node.path("bookie");
   }
 
@@ -70,7 +75,8 @@ record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
           BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
-          var folders = new LedgerFolders(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
+          var folders =
+              new FolderLedgerManager(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
           storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           var registration = new PromptRegistration(settings, ledgers.zooKeeper());

@@ -28,10 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
 
-  /**
-   * So many blobs in a row end a step: the others have {@linkplain RebuildRoom no room}, or are
-   * down.
-   */
+  /** So many blobs in a row end a step: the others have no room, or are down. */
   private static final int MOST_FAILURES = 8;
 
   /** Each blob that is refused has been sent in full, so the next steps are left out. */

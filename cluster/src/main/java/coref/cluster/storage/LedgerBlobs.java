@@ -1,12 +1,12 @@
 package coref.cluster.storage;
 
-import static coref.cluster.bookkeeper.BlobFiles.ENTRY_BYTES;
+import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
 
-import coref.cluster.bookkeeper.BlobFiles;
-import coref.cluster.bookkeeper.Ensembles;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.Ensembles;
 import coref.store.Blobs;
 import java.io.IOException;
 import java.io.InputStream;

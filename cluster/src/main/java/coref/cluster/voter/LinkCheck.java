@@ -4,6 +4,7 @@ import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.node.StatusPort;
+import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.zookeeper.VoterStatus;
 import java.time.Duration;
 import java.util.List;

@@ -5,6 +5,7 @@ import coref.cluster.node.Absences;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;

@@ -5,6 +5,8 @@ import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.patches.zookeeper.CautiousPeer;
+import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterStatus;

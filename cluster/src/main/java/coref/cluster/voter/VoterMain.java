@@ -7,11 +7,13 @@ import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.cluster.node.StatusPort;
+import coref.cluster.patches.zookeeper.CautiousPeer;
+import coref.cluster.patches.zookeeper.FourLetterWords;
+import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Logins;
 import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +24,6 @@ import java.util.function.BooleanSupplier;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.command.FourLetterCommands;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -90,17 +91,10 @@ public final class VoterMain {
     Logins.install(node.secret());
     // The peer reads this when it is made, which is before the settings are.
     QuorumPeerConfig.setReconfigEnabled(true);
-    forgetFourLetterWords();
+    FourLetterWords.disable();
     Ensemble known = Ensemble.known(node);
     new VoterMain(node, known.idOf(node.address()).orElseThrow()).run(known);
     System.exit(1);
-  }
-
-  /** ZooKeeper answers "srvr" to anyone, whatever its whitelist says. */
-  private static void forgetFourLetterWords() throws ReflectiveOperationException {
-    Field words = FourLetterCommands.class.getDeclaredField("cmd2String");
-    words.setAccessible(true);
-    ((Map<?, ?>) words.get(null)).clear();
   }
 
   private void run(Ensemble known) throws Exception {

@@ -1,2 +1,2 @@
-/** A ZooKeeper voter that distrusts its own disk, and whose leader replaces lost voters. */
+/** The process of a ZooKeeper voter, whose leader also replaces lost voters. */
 package coref.cluster.voter;

@@ -6,13 +6,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.bookkeeper.BlobFiles;
 import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.zookeeper.Ensemble;
 import coref.store.Cut;
 import coref.store.IngestLog;

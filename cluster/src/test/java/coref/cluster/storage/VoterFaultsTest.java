@@ -6,8 +6,8 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.bookkeeper.LedgerFolders;
 import coref.cluster.node.DurableFiles;
+import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.File;
@@ -180,7 +180,7 @@ class VoterFaultsTest {
       int leader = voters.awaitAny(VoterStatus::leads);
       ZooKeeper session = voters.session(leader);
       create(session, "/ledgers", 0);
-      var listing = new LedgerFolders(new ClientConfiguration(), session, () -> List.of(1L));
+      var listing = new FolderLedgerManager(new ClientConfiguration(), session, () -> List.of(1L));
       assertThat(listing.getLedgerRanges(0).hasNext()).isFalse();
 
       for (int follower : voters.others(leader)) {

@@ -1,9 +1,9 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.voter.RecoveryModel.Bounds;
+import coref.cluster.patches.zookeeper.RecoveryModel.Bounds;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.History;

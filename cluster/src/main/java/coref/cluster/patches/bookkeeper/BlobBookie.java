@@ -1,4 +1,4 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * <p>BookKeeper lets a writer defer the sync of its entries until it <i>forces</i> the ledger. Of
  * such an entry only the stub goes through the journal, and the force syncs the blob's file first.
  */
-final class BlobBookie extends BookieImpl {
+public final class BlobBookie extends BookieImpl {
   private static final Logger LOG = LoggerFactory.getLogger(BlobBookie.class);
   private static final int SYNCS_AT_ONCE = 4;
 
@@ -37,7 +37,7 @@ final class BlobBookie extends BookieImpl {
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
   private final Set<Long> begun = ConcurrentHashMap.newKeySet();
 
-  BlobBookie(
+  public BlobBookie(
       ServerConfiguration settings,
       RegistrationManager registration,
       BookieStorage storage,

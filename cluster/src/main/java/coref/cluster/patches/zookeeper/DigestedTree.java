@@ -1,4 +1,4 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import coref.cluster.zookeeper.VoterStatus.Agreement;
 import java.util.NavigableMap;

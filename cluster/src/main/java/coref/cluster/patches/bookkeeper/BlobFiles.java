@@ -1,8 +1,10 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.cluster.bookkeeper.LedgerIds;
+import coref.cluster.bookkeeper.LocalBookie;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.store.DiskReserve;
@@ -45,7 +47,7 @@ public final class BlobFiles {
   private final Path folder;
   private final Set<Long> unsynced = ConcurrentHashMap.newKeySet();
 
-  BlobFiles(Path folder) {
+  public BlobFiles(Path folder) {
     this.folder = folder;
   }
 
@@ -59,7 +61,7 @@ public final class BlobFiles {
   }
 
   /** The blobs that have come under suspicion since the last call. */
-  List<Long> takeSuspects() throws IOException {
+  public List<Long> takeSuspects() throws IOException {
     List<Long> suspects = new ArrayList<>();
     for (String name : names("[0-9]+\\" + SUSPECT)) {
       suspects.add(Long.parseLong(name.replace(SUSPECT, "")));

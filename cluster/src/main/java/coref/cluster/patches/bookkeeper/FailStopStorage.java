@@ -1,4 +1,4 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;

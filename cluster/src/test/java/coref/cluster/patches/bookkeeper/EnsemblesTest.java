@@ -1,7 +1,9 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LocalBookie;
 import coref.cluster.node.Address;
 import java.util.HashSet;
 import java.util.List;

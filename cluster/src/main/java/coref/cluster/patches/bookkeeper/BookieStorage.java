@@ -1,4 +1,4 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -7,16 +7,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A bookie's storage: BookKeeper's own, but for the payloads of blobs, which go to their files. */
-final class BookieStorage extends FailStopStorage {
+public final class BookieStorage extends FailStopStorage {
   private static final Logger LOG = LoggerFactory.getLogger(BookieStorage.class);
 
   private final BlobFiles blobs;
 
-  BookieStorage(BlobFiles blobs) {
+  public BookieStorage(BlobFiles blobs) {
     this.blobs = blobs;
   }
 
-  BlobFiles blobs() {
+  public BlobFiles blobs() {
     return blobs;
   }
 

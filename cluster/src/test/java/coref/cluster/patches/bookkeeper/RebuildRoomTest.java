@@ -1,4 +1,4 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,7 +1,8 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.cluster.bookkeeper.LocalBookie;
 import coref.cluster.node.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,7 +36,7 @@ public final class Ensembles extends RackawareEnsemblePlacementPolicy {
     return Map.of(SHARD, Integer.toString(shard).getBytes(UTF_8));
   }
 
-  void prefer(IntFunction<List<Address>> serversOfShard) {
+  public void prefer(IntFunction<List<Address>> serversOfShard) {
     servers = serversOfShard;
   }
 

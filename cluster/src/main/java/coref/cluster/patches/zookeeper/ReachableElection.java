@@ -1,4 +1,4 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

@@ -1,4 +1,4 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -12,10 +12,10 @@ import org.apache.zookeeper.data.Stat;
  * Registers a bookie in place of its own earlier session. BookKeeper would wait for that session to
  * expire, and exit if it does not in time, as after an election: every bookie would then restart.
  */
-final class PromptRegistration extends ZKRegistrationManager {
+public final class PromptRegistration extends ZKRegistrationManager {
   private final ZooKeeper zooKeeper;
 
-  PromptRegistration(ServerConfiguration settings, ZooKeeper zooKeeper) {
+  public PromptRegistration(ServerConfiguration settings, ZooKeeper zooKeeper) {
     super(settings, zooKeeper);
     this.zooKeeper = zooKeeper;
   }

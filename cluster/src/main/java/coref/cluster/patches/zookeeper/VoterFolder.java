@@ -1,4 +1,4 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A voter's files: {@code voter/ID/} in the node's folder. */
-final class VoterFolder {
+public final class VoterFolder {
   private static final Logger LOG = LoggerFactory.getLogger(VoterFolder.class);
   private static final int SNAPSHOTS_KEPT = 3;
   private static final String DATA = "version-2";
@@ -44,7 +44,7 @@ final class VoterFolder {
   private final long id;
 
   /** Opens the folder, and drops what the node kept when it voted under another id. */
-  VoterFolder(NodeConfig node, long id) throws IOException {
+  public VoterFolder(NodeConfig node, long id) throws IOException {
     this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
     this.id = id;
     try (Stream<Path> all = Files.list(dir.getParent())) {
@@ -55,7 +55,7 @@ final class VoterFolder {
   }
 
   /** ZooKeeper's settings, with the voters that it saved itself unless newer ones are known. */
-  QuorumPeerConfig configure(Ensemble known) throws IOException {
+  public QuorumPeerConfig configure(Ensemble known) throws IOException {
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
     long saved = savedVersion(file);
@@ -116,13 +116,13 @@ final class VoterFolder {
   }
 
   /** ZooKeeper's own purge runs hourly at best, too seldom for a small disk. */
-  void purge() throws IOException {
+  public void purge() throws IOException {
     sync();
     PurgeTxnLog.purge(dir.toFile(), dir.toFile(), SNAPSHOTS_KEPT);
   }
 
   /** In one step, so that the next start finds all of the voter's data or none. */
-  void setAsideAndHalt(String differsFrom) {
+  public void setAsideAndHalt(String differsFrom) {
     Path kept = dir.resolve("differed");
     LOG.error(
         "This voter's tree differs from {}. It will copy the leader's. Its files are kept in {}: please report this",
@@ -137,7 +137,7 @@ final class VoterFolder {
     Runtime.getRuntime().halt(1);
   }
 
-  void delete() throws IOException {
+  public void delete() throws IOException {
     DurableFiles.deleteTree(dir);
   }
 }

@@ -1,5 +1,6 @@
-package coref.cluster.bookkeeper;
+package coref.cluster.patches.bookkeeper;
 
+import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -19,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** BookKeeper's ZooKeeper client, with sessions that choose their voter as all of ours do. */
-final class RenewingZooKeeper extends ZooKeeperClient {
+public final class RenewingZooKeeper extends ZooKeeperClient {
   private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
-  static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+  public static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
   private final NodeConfig node;
   private final ZooKeeperWatcherBase watchers;
@@ -42,7 +43,7 @@ final class RenewingZooKeeper extends ZooKeeperClient {
   }
 
   /** A request that loses its connection is repeated for as long as the patience lasts. */
-  RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
+  public RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
     this(node, patience, new ZooKeeperWatcherBase(ZooKeepers.shortSessionMillis(node), false));
   }
 
@@ -63,7 +64,7 @@ final class RenewingZooKeeper extends ZooKeeperClient {
   }
 
   /** Call it once. The superclass makes the first session in its own way, so that one is ended. */
-  void connect() throws KeeperException, InterruptedException {
+  public void connect() throws KeeperException, InterruptedException {
     exists("/", false);
     watchers.process(new WatchedEvent(Event.EventType.None, Event.KeeperState.Expired, null));
     exists("/", false);

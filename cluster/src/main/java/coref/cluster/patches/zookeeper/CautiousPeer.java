@@ -1,4 +1,4 @@
-package coref.cluster.voter;
+package coref.cluster.patches.zookeeper;
 
 import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * every start is treated as one. The election itself is ZooKeeper's. Only its outcome is checked,
  * since a leader can do nothing until a quorum has connected to it.
  */
-final class CautiousPeer extends QuorumPeer {
+public final class CautiousPeer extends QuorumPeer {
   /** The setting that names voters whose disks are gone for good, separated by commas. */
   static final String LOST_VOTERS = "lost-voters";
 
@@ -83,7 +83,7 @@ final class CautiousPeer extends QuorumPeer {
   /** Replaced as a whole, so that no status mixes two leaders. */
   private record Role(History history, long promisedBefore, long leader, boolean level) {}
 
-  CautiousPeer(NodeConfig node, VoterFolder folder) throws IOException {
+  public CautiousPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
     this.secret = node.secret();
     this.folder = folder;
@@ -116,7 +116,7 @@ final class CautiousPeer extends QuorumPeer {
         });
   }
 
-  Optional<VoterStatus> status() {
+  public Optional<VoterStatus> status() {
     while (true) {
       Role now = role;
       Optional<VoterStatus> status = Optional.ofNullable(now).map(this::status);
@@ -144,7 +144,7 @@ final class CautiousPeer extends QuorumPeer {
         now.level ? tree.digests() : new TreeMap<>());
   }
 
-  Ensemble ensemble() {
+  public Ensemble ensemble() {
     return Ensemble.parse(getQuorumVerifier().toString());
   }
 
@@ -183,7 +183,7 @@ final class CautiousPeer extends QuorumPeer {
         });
   }
 
-  void resign() {
+  public void resign() {
     resigned = true;
   }
 
