@@ -1,10 +1,9 @@
 package coref.cluster.bookkeeper;
 
+import coref.cluster.patches.bookkeeper.RawEntries;
 import coref.cluster.zookeeper.ZooKeepers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,14 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.LedgerMetadataFormat.DigestType;
-import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,25 +104,18 @@ final class Refill {
 
   private int copyMissing(LedgerMetadata ledger) throws Exception {
     long id = ledger.getLedgerId();
-    byte[] password = ledger.getPassword();
-    DigestManager digests =
-        DigestManager.instantiate(
-            id,
-            password,
-            DigestType.CRC32C,
-            UnpooledByteBufAllocator.DEFAULT,
-            /* useV2Protocol= */ false);
+    RawEntries entries = new RawEntries(ledgers.client(), ledger);
     int copied = 0;
     List<Long> replaced = new ArrayList<>();
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
       if (holders.remove(bookie.id())
-          && !(doubted.contains(id) ? isIntact(id, entry, digests) : isIndexed(id, entry))) {
+          && !(doubted.contains(id) ? isIntact(id, entry, entries) : isIndexed(id, entry))) {
         if (bookie.server().getBookie().isReadOnly()) {
           throw new IOException("this bookie takes no entries now");
         }
-        byte[] intact = fetch(id, entry, holders, digests);
-        bookie.storage().setMasterKey(id, DigestManager.generateMasterKey(password));
+        byte[] intact = fetch(id, entry, holders, entries);
+        bookie.storage().setMasterKey(id, entries.masterKey());
         if (isIndexed(id, entry)) {
           replaced.add(entry);
         }
@@ -139,7 +126,7 @@ final class Refill {
     if (!replaced.isEmpty()) {
       LOG.error("Replaced {} corrupt entries of ledger {}: check the disk", replaced.size(), id);
       bookie.storage().flush();
-      cachesDamage |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, digests));
+      cachesDamage |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, entries));
     }
     return copied;
   }
@@ -148,12 +135,11 @@ final class Refill {
     return bookie.storage().ledgerExists(ledger) && bookie.storage().entryExists(ledger, entry);
   }
 
-  private boolean isIntact(long ledger, long entry, DigestManager digests) {
+  private boolean isIntact(long ledger, long entry, RawEntries entries) {
     try {
       ByteBuf stored = bookie.storage().getEntry(ledger, entry);
       try {
-        digests.verifyDigestAndReturnData(entry, stored);
-        return true;
+        return entries.isIntact(entry, stored);
       } finally {
         stored.release();
       }
@@ -162,41 +148,19 @@ final class Refill {
     }
   }
 
-  private byte[] fetch(long ledger, long entry, List<BookieId> peers, DigestManager digests)
+  private byte[] fetch(long ledger, long entry, List<BookieId> peers, RawEntries entries)
       throws IOException {
     peers.sort(Comparator.comparing(unreliable::contains));
     for (BookieId peer : peers) {
       try {
-        byte[] bytes = Ledgers.await(read(peer, ledger, entry));
-        digests.verifyDigestAndReturnData(entry, Unpooled.wrappedBuffer(bytes));
-        return bytes;
-      } catch (IOException | BKException e) {
+        Optional<byte[]> intact = Ledgers.await(entries.read(peer, entry));
+        if (intact.isPresent()) {
+          return intact.get();
+        }
+      } catch (IOException e) {
         unreliable.add(peer);
       }
     }
-    throw new IOException("none of %s gave entry %d intact".formatted(peers, entry));
-  }
-
-  /** The entry as the peer stores it, with its header and digest. */
-  private CompletableFuture<byte[]> read(BookieId peer, long ledger, long entry) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    ledgers
-        .client()
-        .getClientCtx()
-        .getBookieClient()
-        .readEntry(
-            peer,
-            ledger,
-            entry,
-            (code, ledgerId, entryId, bytes, context) -> {
-              if (code == BKException.Code.OK) {
-                result.complete(ByteBufUtil.getBytes(bytes));
-              } else {
-                result.completeExceptionally(BKException.create(code));
-              }
-            },
-            null,
-            BookieProtocol.FLAG_NONE);
-    return result;
+    throw new IOException("none of %s gave entry %d of %d intact".formatted(peers, entry, ledger));
   }
 }

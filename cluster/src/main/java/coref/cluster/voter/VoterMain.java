@@ -24,9 +24,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
-import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,19 +104,12 @@ public final class VoterMain {
     repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
-    QuorumPeerMain server =
-        new QuorumPeerMain() {
-          @Override
-          protected QuorumPeer getQuorumPeer() {
-            return peer;
-          }
-        };
     try (StatusPort unused =
         new StatusPort(
             node.address().socket(Port.VOTER_STATUS),
             node.secret(),
             () -> peer.status().orElse(null))) {
-      server.runFromConfig(folder.configure(known));
+      peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
       startAfreshIfSafe(known);
       throw e;

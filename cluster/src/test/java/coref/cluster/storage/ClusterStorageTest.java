@@ -4,8 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.cluster.bookkeeper.LedgerCensus;
+import coref.cluster.bookkeeper.LedgerIds;
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.cluster.patches.bookkeeper.Ensembles;
+import coref.cluster.patches.bookkeeper.PromptRegistration;
+import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Blobs;
 import coref.store.EpochPointer;
@@ -25,6 +32,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,6 +178,53 @@ class ClusterStorageTest extends StorageContract {
 
     blobs.delete(blob);
     Rig.await("the file to go", () -> !Files.exists(file));
+  }
+
+  @Test
+  void bookKeeperPlacesASegmentOnTheServersOfItsShard() throws Exception {
+    List<Address> servers = List.of(rig.node(2).address(), rig.node(0).address());
+    try (Ledgers ledgers = Rig.retry(() -> Ledgers.connect(rig.node(0)))) {
+      ledgers.prefer(shard -> servers);
+      for (int i = 0; i < 5; i++) {
+        WriteAdvHandle blob =
+            Rig.retry(
+                () ->
+                    ledgers
+                        .create(LedgerIds.newBlob(1, 0), Ensembles.forShard(0), WriteFlag.NONE)
+                        .get());
+        assertThat(
+                blob.getLedgerMetadata().getEnsembleAt(0).stream()
+                    .map(LedgerCensus::nodeOf)
+                    .limit(2))
+            .isEqualTo(servers);
+        ledgers.delete(List.of(blob.getId()));
+      }
+    }
+  }
+
+  @Test
+  void theLayoutNamesTheClassThatExistingClustersName() throws Exception {
+    assertThat(new String(curator.getData().forPath("/ledgers/LAYOUT"), US_ASCII))
+        .contains("coref.cluster.bookkeeper.LedgerFolders$Factory:1");
+  }
+
+  /** BookKeeper would wait for the first session to expire, and then give up. */
+  @Test
+  void aBookieRegistersInPlaceOfItsEarlierSessionWhichChoseItsVoter() throws Exception {
+    ServerConfiguration settings = new ServerConfiguration();
+    settings.setMetadataServiceUri("zk+null://unused/registry");
+    ZooKeepers.ensure(curator, "/registry/available");
+    try (RenewingZooKeeper first = new RenewingZooKeeper(rig.node(0), Rig.PATIENCE);
+        RenewingZooKeeper second = new RenewingZooKeeper(rig.node(0), Rig.PATIENCE)) {
+      for (RenewingZooKeeper session : List.of(first, second)) {
+        session.connect();
+        Rig.await("a session of our own making", session::usesOwnSession);
+        new PromptRegistration(settings, session)
+            .registerBookie(BookieId.parse("host:1"), false, BookieServiceInfo.EMPTY);
+      }
+      assertThat(second.exists("/registry/available/host:1", false).getEphemeralOwner())
+          .isEqualTo(second.getSessionId());
+    }
   }
 
   @Test

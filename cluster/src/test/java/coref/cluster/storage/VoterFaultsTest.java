@@ -6,19 +6,26 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import coref.cluster.node.DurableFiles;
+import coref.cluster.node.Port;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
+import coref.cluster.patches.zookeeper.CautiousPeer;
+import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.File;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.zookeeper.KeeperException;
@@ -187,6 +194,45 @@ class VoterFaultsTest {
         voters.pause(follower);
       }
       assertThatThrownBy(listing.getLedgerRanges(0)::hasNext).isInstanceOf(IOException.class);
+    }
+  }
+
+  /** ZooKeeper would wait 7 s for the login, and admit no follower meanwhile. */
+  @Test
+  void aLeaderHangsUpOnASilentLoginAndCanResign() throws Exception {
+    try (Voters voters = new Voters(dir, 3, Resigning.class)) {
+      voters.awaitServing(1, 2, 3);
+      int leader = voters.awaitAny(VoterStatus::leads);
+      try (Socket silent = new Socket()) {
+        silent.connect(voters.node(leader).address().socket(Port.VOTER_QUORUM));
+        silent.setSoTimeout(6_500);
+        silent.getInputStream().readAllBytes();
+      }
+
+      Files.createFile(voters.node(leader).path(Resigning.SIGNAL));
+      voters.awaitAny(voter -> voter.leads() && voter.id() != leader);
+      assertThat(voters.node(leader).path("logs/voter.log"))
+          .content()
+          .contains("lets the others vote first");
+    }
+  }
+
+  /** A voter that resigns once a file appears, as it does by itself on a bad network. */
+  static final class Resigning {
+    static final String SIGNAL = "resign";
+
+    public static void main(String[] args) throws Exception {
+      Callable<?> resign =
+          () -> {
+            while (!Files.exists(Path.of(args[0], SIGNAL))) {
+              Thread.sleep(100);
+            }
+            Iterables.filter(Thread.getAllStackTraces().keySet(), CautiousPeer.class)
+                .forEach(CautiousPeer::resign);
+            return null;
+          };
+      new Thread(new FutureTask<>(resign)).start();
+      VoterMain.main(args);
     }
   }
 

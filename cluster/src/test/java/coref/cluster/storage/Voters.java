@@ -26,12 +26,18 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** Voters alone, known by their ids from 1 on. Nothing starts one again but the test. */
 final class Voters implements AutoCloseable {
+  private final Class<?> main;
   private final List<NodeConfig> nodes;
   private final List<ZooKeeper> sessions = new ArrayList<>();
   private final Map<Integer, Process> processes = new HashMap<>();
 
   /** Starts them, and waits for nothing. */
   Voters(Path dir, int count) throws IOException {
+    this(dir, count, VoterMain.class);
+  }
+
+  Voters(Path dir, int count, Class<?> main) throws IOException {
+    this.main = main;
     LocalCluster cluster = new LocalCluster(dir);
     cluster.plan(new LocalCluster.Plan(count, Optional.empty(), 2, 1, 1024, 600, Map.of()));
     nodes =
@@ -54,7 +60,7 @@ final class Voters implements AutoCloseable {
         new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx384m"));
     command.addAll(Jvm.options(node(id), "voter"));
     command.addAll(List.of(options));
-    command.addAll(List.of("-cp", Jvm.classPath(), VoterMain.class.getName(), node(id).dir()));
+    command.addAll(List.of("-cp", Jvm.classPath(), main.getName(), node(id).dir()));
     processes.put(
         id,
         new ProcessBuilder(command)

@@ -143,6 +143,10 @@ public final class BlobFiles {
     DurableFiles.sync(folder);
   }
 
+  boolean isSynced(long blob) {
+    return !unsynced.contains(blob);
+  }
+
   boolean holds(long blob) {
     return Files.exists(fileOf(blob));
   }

@@ -1,13 +1,14 @@
 package coref.cluster.patches.bookkeeper;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
-import java.util.Set;
+import java.util.Collection;
+import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
+import org.apache.bookkeeper.bookie.EntryLogMetadata;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
+import org.apache.bookkeeper.bookie.storage.EntryLogScanner;
 import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
@@ -26,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 abstract class FailStopStorage extends DbLedgerStorage {
   private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
-  private static final Set<String> WRITES = Set.of("addEntry", "flush");
 
   @Override
   protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
@@ -46,7 +46,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
         ledgers,
         ledgerDirs,
         indexDirs,
-        guarded(logs),
+        new GuardedLog(logs),
         stats,
         writeCacheBytes,
         readCacheBytes,
@@ -67,36 +67,87 @@ abstract class FailStopStorage extends DbLedgerStorage {
     }
   }
 
-  private EntryLogger guarded(EntryLogger logs) {
-    InvocationHandler guard =
-        (proxy, method, args) ->
-            WRITES.contains(method.getName())
-                ? write(logs, method, args)
-                : call(logs, method, args);
-    return (EntryLogger)
-        Proxy.newProxyInstance(
-            EntryLogger.class.getClassLoader(), new Class<?>[] {EntryLogger.class}, guard);
-  }
+  /**
+   * Every checkpoint flushes the entry log, also those that the storage begins by itself when its
+   * cache is full. So that is where other files are synced. {@code BookieStorageTest} checks it.
+   */
+  private final class GuardedLog implements EntryLogger {
+    private final EntryLogger logs;
 
-  /** One at a time, so that compaction writes nothing between a failure and the halt. */
-  private synchronized Object write(EntryLogger logs, Method method, Object[] args)
-      throws Throwable {
-    try {
-      if (method.getName().equals("flush")) {
-        beforeFlush();
-      }
-      return call(logs, method, args);
-    } catch (IOException e) {
-      halt(e);
-      throw e;
+    GuardedLog(EntryLogger logs) {
+      this.logs = logs;
     }
-  }
 
-  private static Object call(EntryLogger logs, Method method, Object[] args) throws Throwable {
-    try {
-      return method.invoke(logs, args);
-    } catch (InvocationTargetException e) {
-      throw e.getCause();
+    /** One write at a time, so that compaction writes nothing between a failure and the halt. */
+    @Override
+    public synchronized long addEntry(long ledger, ByteBuf entry) throws IOException {
+      try {
+        return logs.addEntry(ledger, entry);
+      } catch (IOException e) {
+        halt(e);
+        throw e;
+      }
+    }
+
+    @Override
+    public synchronized void flush() {
+      try {
+        beforeFlush();
+        logs.flush();
+      } catch (IOException e) {
+        halt(e);
+      }
+    }
+
+    @Override
+    public ByteBuf readEntry(long location) throws IOException {
+      return logs.readEntry(location);
+    }
+
+    @Override
+    public ByteBuf readEntry(long ledger, long entry, long location) throws IOException {
+      return logs.readEntry(ledger, entry, location);
+    }
+
+    @Override
+    public CompactionEntryLog newCompactionLog(long logToCompact) throws IOException {
+      return logs.newCompactionLog(logToCompact);
+    }
+
+    @Override
+    public Collection<CompactionEntryLog> incompleteCompactionLogs() {
+      return logs.incompleteCompactionLogs();
+    }
+
+    @Override
+    public Collection<Long> getFlushedLogIds() {
+      return logs.getFlushedLogIds();
+    }
+
+    @Override
+    public void scanEntryLog(long log, EntryLogScanner scanner) throws IOException {
+      logs.scanEntryLog(log, scanner);
+    }
+
+    @Override
+    public EntryLogMetadata getEntryLogMetadata(long log, AbstractLogCompactor.Throttler throttler)
+        throws IOException {
+      return logs.getEntryLogMetadata(log, throttler);
+    }
+
+    @Override
+    public boolean logExists(long log) {
+      return logs.logExists(log);
+    }
+
+    @Override
+    public boolean removeEntryLog(long log) {
+      return logs.removeEntryLog(log);
+    }
+
+    @Override
+    public void close() throws IOException {
+      logs.close();
     }
   }
 

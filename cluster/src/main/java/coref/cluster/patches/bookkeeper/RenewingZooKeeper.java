@@ -70,6 +70,11 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
     exists("/", false);
   }
 
+  /** Whether requests go through a session that {@link #createZooKeeper} made. */
+  public boolean usesOwnSession() {
+    return session != null && session.getSessionId() == getSessionId();
+  }
+
   /** Called again and again until one connects. The superclass would close none of the others. */
   @Override
   protected synchronized ZooKeeper createZooKeeper() throws IOException {

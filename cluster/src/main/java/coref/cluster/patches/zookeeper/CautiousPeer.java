@@ -30,11 +30,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +99,16 @@ public final class CautiousPeer extends QuorumPeer {
             .collect(toSet());
   }
 
+  /** Runs ZooKeeper's server with this peer in place of its own, until it ends. */
+  public void serve(QuorumPeerConfig config) throws IOException, AdminServerException {
+    new QuorumPeerMain() {
+      @Override
+      protected QuorumPeer getQuorumPeer() {
+        return CautiousPeer.this;
+      }
+    }.runFromConfig(config);
+  }
+
   @Override
   public void setTxnFactory(FileTxnSnapLog usual) {
     try {
@@ -150,6 +163,9 @@ public final class CautiousPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST && leader instanceof ImpatientLeader self) {
+      self.requireConfirmedPromises();
+    }
     super.setZabState(state);
     if (state == ZabState.DISCOVERY) {
       // Not at the end of an election: a leader that leaves names its successor without one.
@@ -283,11 +299,11 @@ public final class CautiousPeer extends QuorumPeer {
 
   private boolean isVouchedFor(long leaderId) {
     Witnesses witnesses = witnesses();
-    Optional<VoterStatus> leader =
+    Optional<VoterStatus> elected =
         leaderId == getMyId()
             ? status()
             : witnesses.others().stream().filter(it -> it.id() == leaderId).findAny();
-    return leader
+    return elected
         .filter(it -> witnesses.vouchFor(it, rollCall))
         // A voter that has been replaced must not come back under its old id.
         .filter(it -> node.address().equals(it.ensemble().all().get(getMyId())))

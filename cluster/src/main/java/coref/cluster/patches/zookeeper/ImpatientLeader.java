@@ -1,5 +1,6 @@
 package coref.cluster.patches.zookeeper;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.DataInputStream;
@@ -42,6 +43,11 @@ final class ImpatientLeader extends Leader {
         Thread.sleep(ASK_AGAIN_MILLIS);
       }
     }
+  }
+
+  /** Fails every election, and so every test, if a release of ZooKeeper has bypassed the wait. */
+  void requireConfirmedPromises() {
+    checkState(promisesConfirmed, "ZooKeeper began a term without calling waitForEpochAck");
   }
 
   /**
