@@ -31,6 +31,7 @@ public final class Main {
           SearchCommand.class,
           StatusCommand.class,
           ExportCommand.class,
+          RestoreCommand.class,
           TokenCommand.class,
           BenchCommand.class,
           CommandLine.HelpCommand.class);

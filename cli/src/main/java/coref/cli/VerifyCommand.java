@@ -60,6 +60,11 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  @Option(
+      names = "--no-score",
+      description = "Checks all but the score. For an export whose model is of an older version.")
+  boolean noScore;
+
   @Override
   public Integer call() throws IOException {
     if (threads < 1) {
@@ -67,7 +72,15 @@ final class VerifyCommand implements Callable<Integer> {
     }
     Verifier verifier = new Verifier(temporary, threads, Runtime.getRuntime().maxMemory() / 2);
     PrintWriter out = spec.commandLine().getOut();
-    if (step.split != null) {
+    if (noScore) {
+      if (step.split != null || step.score || step.add) {
+        throw new BadInputException("--no-score takes all slices at once, and no step");
+      }
+      Claim claim = verifier.verify(paths, false);
+      out.printf(
+          "epoch %d is intact: %d mentions, each exactly once, in %d entities; its score was not checked%n",
+          claim.epoch(), claim.mentions(), claim.entities());
+    } else if (step.split != null) {
       for (Path slice : paths) {
         verifier.split(slice, step.split);
       }

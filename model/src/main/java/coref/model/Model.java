@@ -111,6 +111,12 @@ public final class Model {
     return FORMAT;
   }
 
+  /** The format of a saved model, or 0 if the bytes are no model. */
+  public static int formatOf(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return bytes.length >= 2 * Integer.BYTES && in.fixed32() == MAGIC ? in.fixed32() : 0;
+  }
+
   /** The {@link #version} of a model of any format. */
   public static String versionOf(byte[] bytes) {
     return Long.toHexString(Hashes.of(bytes));

@@ -9,7 +9,18 @@ import java.util.Optional;
 /** Durable, immutable files that any node can fetch: segments and models. */
 public interface Blobs {
   /** A blob, and the epoch that it was written for. */
-  record Listed(long id, long epoch) {}
+  record Listed(long id, long epoch) {
+    /** Whether it was uploaded for a restore, and so belongs to no epoch. */
+    public boolean isStaged() {
+      return epoch >= STAGED;
+    }
+  }
+
+  /** In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it. */
+  long STAGED = (1 << 28) - 2;
+
+  /** The same for the small blobs that describe an upload. */
+  long STAGED_NOTE = STAGED + 1;
 
   /**
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
@@ -23,6 +34,16 @@ public interface Blobs {
   /** Stores a segment, if possible on the nodes that serve its shard. */
   default long put(Path file, long epoch, int shard) throws IOException {
     return put(file, epoch);
+  }
+
+  /** Stores a blob that fits in memory. */
+  default long write(byte[] bytes, long epoch) throws IOException {
+    Path file = Files.createTempFile("coref-blob", null);
+    try {
+      return put(Files.write(file, bytes), epoch);
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   /** On how many disks a blob is stored. */

@@ -79,6 +79,11 @@ public record Manifest(
     return new Sharding(stacks.shards());
   }
 
+  /** Whether the service has never held anything, so that it can take a restore. */
+  public boolean isEmpty() {
+    return resolution.mentions() == 0 && provenance.restore() == null;
+  }
+
   /** Whether its derived tables are of another format, and so have to be rebuilt to be read. */
   public boolean needsUpgrade() {
     return resolution.mentions() > 0 && !provenance.format().equals(Format.CURRENT);

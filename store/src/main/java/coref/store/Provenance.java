@@ -17,6 +17,16 @@ public record Provenance(Format format, Restore restore) {
    */
   public record Restore(String export, long emptyEpoch, long epoch, long lastTicket) {}
 
+  /** What is added to each new ticket, so that it outranks those of restored decisions. */
+  public long ticketOffset() {
+    return restore == null ? 0 : restore.lastTicket;
+  }
+
+  /** The earliest epoch after which the history has every change. */
+  public long historyFrom() {
+    return restore == null ? 0 : restore.epoch - 1;
+  }
+
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
     return new Provenance(Format.CURRENT, restore);

@@ -205,6 +205,36 @@ public abstract class StorageContract {
   }
 
   @Test
+  void aRestorePassesOverEpochsOnlyFromTheOneThatItNames() throws Exception {
+    Manifest base = storage.pointer().latest();
+    long epoch = base.epoch() + 1000;
+
+    assertThatThrownBy(() -> storage.pointer().publish(restored(base, base.epoch() + 1, epoch)))
+        .isInstanceOf(DeposedException.class);
+    storage.pointer().publish(restored(base, base.epoch(), epoch));
+    reopen();
+
+    assertThat(storage.pointer().latest()).isEqualTo(restored(base, base.epoch(), epoch));
+    assertThat(storage.pointer().oldest()).isEqualTo(epoch);
+    assertThat(storage.pointer().at(epoch - 1)).isEmpty();
+    storage.pointer().publish(following(cutNow()));
+    storage.pointer().retireBefore(epoch + 1);
+  }
+
+  private static Manifest restored(Manifest base, long emptyEpoch, long epoch) {
+    Provenance.Restore restore = new Provenance.Restore("an export", emptyEpoch, epoch, 0);
+    return new Manifest(
+        epoch,
+        0,
+        base.cut(),
+        base.resolution(),
+        0,
+        base.stacks(),
+        base.report(),
+        new Provenance(Format.CURRENT, restore));
+  }
+
+  @Test
   void aRequestForARefitOutlivesARestart() throws Exception {
     long before = storage.pointer().refitRequests();
     storage.pointer().requestRefit();

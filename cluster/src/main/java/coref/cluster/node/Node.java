@@ -4,12 +4,16 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import coref.cluster.bookkeeper.BookieMain;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.Registration;
 import coref.model.BadInputException;
+import coref.store.Format;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -61,6 +65,7 @@ public final class Node {
                 .formatted(config.dir()));
       }
       Jvm.logLikeChild(config, "node");
+      claimFormat(config.path("format"));
       leadProcessGroup();
       config.save();
       Node node = new Node(config, roles.apply(config));
@@ -69,6 +74,21 @@ public final class Node {
         node.supervise();
       }
     }
+  }
+
+  /** Keeps an older build off the node's data, before its voter or bookie can touch any of it. */
+  private static void claimFormat(Path file) throws IOException {
+    ObjectMapper json =
+        new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    if (Files.exists(file)) {
+      try {
+        json.readValue(file.toFile(), Format.class).requireReadable();
+      } catch (JacksonException damaged) {
+        // The manifests name their format too, so a damaged file need not keep the node down.
+        LoggerFactory.getLogger(Node.class).warn("{} is damaged, and is written anew", file);
+      }
+    }
+    DurableFiles.replace(file, json.writeValueAsBytes(Format.CURRENT));
   }
 
   /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */

@@ -43,14 +43,27 @@ final class Clerk {
       while (shard.get(Docket.VERDICTS, key) != null) {
         key--; // Only if tickets were given out again, as after a restore from a backup.
       }
-      listOf(after.decision().first()).add(key);
-      listOf(after.decision().second()).add(key);
+      list(key, after.decision());
     }
     replace(key, before, after);
   }
 
+  /** Lists and counts a verdict that is stored already. */
+  void index(long key, Verdict verdict) {
+    list(key, verdict.decision());
+    count(key, Verdict.none(verdict.decision()), verdict);
+  }
+
+  private void list(long key, Decision decision) {
+    decision.mentions().forEach(mention -> listOf(mention).add(key));
+  }
+
   void replace(long key, Verdict before, Verdict after) {
     shard.put(Docket.VERDICTS, key, after.toRow());
+    count(key, before, after);
+  }
+
+  private void count(long key, Verdict before, Verdict after) {
     tally.add(Decisions.STANDING, Boolean.compare(after.stands(), before.stands()));
     int contradicted =
         Boolean.compare(

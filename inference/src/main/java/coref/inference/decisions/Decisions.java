@@ -1,7 +1,9 @@
 package coref.inference.decisions;
 
+import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import java.util.List;
 
 /** Runs the stages that bring the docket up to date, and names what they tally. */
 public final class Decisions {
@@ -54,5 +56,20 @@ public final class Decisions {
     Tally tally = workers.run(new RebuildTies.SendTies());
     workers.run(new RebuildTies.StoreTies());
     return tally;
+  }
+
+  /**
+   * Enters an export's verdicts as they are, at the docket's shard, and returns their highest
+   * ticket. A decision on mentions of two slices comes twice, and is entered once.
+   */
+  public static long restore(List<Verdict> verdicts, Shard shard) {
+    Clerk clerk = new Clerk(shard, new Tally());
+    long highest = 0;
+    for (Verdict verdict : verdicts) {
+      clerk.enter(clerk.verdictOn(verdict.decision()), verdict, verdict.made().ticket());
+      highest = Math.max(highest, Math.max(verdict.lastMade(), verdict.revoked().ticket()));
+    }
+    clerk.finish();
+    return highest;
   }
 }

@@ -10,26 +10,32 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The two stages that derive each mention's ties from the verdicts. Nothing is judged again. */
+/**
+ * The two stages that derive the docket's indexes and each mention's ties from the verdicts.
+ * Nothing is judged again.
+ */
 final class RebuildTies {
   private RebuildTies() {}
 
-  /** Counts the verdicts, and tells the mentions of each that stands. */
+  /** Counts and indexes the verdicts, and tells the mentions of each that stands. */
   record SendTies() implements Stage {
     @Override
     public void run(Shard shard, Mail mail, Tally tally) {
+      shard.clear(Docket.DECIDED);
+      shard.clear(Docket.CONTRADICTED);
+      Clerk clerk = new Clerk(shard, tally);
       shard.scan(
           Docket.VERDICTS,
           (key, row) -> {
             Verdict verdict = Verdict.fromRow(row);
+            clerk.index(key, verdict);
             if (verdict.stands()) {
-              tally.add(Decisions.STANDING, 1);
-              tally.add(
-                  Decisions.CONTRADICTED, verdict.status() == Verdict.Status.CONTRADICTED ? 1 : 0);
+
               verdict.decision().mentions().forEach(id -> send(id, verdict, mail));
             }
             return true;
           });
+      clerk.finish();
     }
 
     /** Without a tie the mention still gets a row, by which a revision has it judged again. */

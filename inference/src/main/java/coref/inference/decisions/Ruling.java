@@ -14,7 +14,7 @@ public record Ruling(Decision decision, boolean revokes, Signature signature) {
    * @param author empty if none was given, as is {@code note}
    */
   public record Signature(long ticket, long time, String author, String note) {
-    static final Signature NONE = new Signature(0, 0, "", "");
+    public static final Signature NONE = new Signature(0, 0, "", "");
 
     void writeTo(ByteWriter out) {
       out.varint(ticket).signed(time).string(author).string(note);

@@ -132,7 +132,7 @@ record Admit(int generation, long mostBytes) implements Stage {
     return Ranked.WINNER_FIRST.compare(Ranked.of(one), Ranked.of(other)) < 0;
   }
 
-  private static void keepSuperseded(long handle, byte[] body, Shard shard, Tally tally) {
+  static void keepSuperseded(long handle, byte[] body, Shard shard, Tally tally) {
     Mention mention = Lookup.mentionOf(body);
     long key =
         find(
@@ -152,7 +152,7 @@ record Admit(int generation, long mostBytes) implements Stage {
     }
   }
 
-  private static void keepConflict(long handle, byte[] body, Shard shard, Tally tally) {
+  static void keepConflict(long handle, byte[] body, Shard shard, Tally tally) {
     long first = Sharding.beside(handle, Hashes.of(body));
     long key = find(shard, Tables.CONFLICTS, first, row -> Arrays.equals(row, body));
     if (shard.get(Tables.CONFLICTS, key) == null) {

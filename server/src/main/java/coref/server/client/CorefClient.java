@@ -142,8 +142,16 @@ public final class CorefClient {
 
   /** Sends a request that may safely be repeated. */
   public JsonNode post(String path, String body) throws IOException, InterruptedException {
-    HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofString(body));
+    return post(path, body.getBytes(UTF_8));
+  }
+
+  JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body));
     return parse(send(path, request, Receiver.IN_MEMORY).body());
+  }
+
+  public JsonNode delete(String path) throws IOException, InterruptedException {
+    return parse(send(path, HttpRequest.newBuilder().DELETE(), Receiver.IN_MEMORY).body());
   }
 
   /** Saves an answer in a file. A stream that breaks is fetched again from its start. */

@@ -2,17 +2,20 @@ package coref.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.stage.Sharding;
 import coref.model.BadInputException;
+import coref.store.ExportFile;
 import coref.store.answers.HandleRange;
 import coref.store.export.Export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -25,7 +28,9 @@ public final class Exporter {
   private static final String PARTIAL = ".partial";
   private static final Pattern OURS =
       Pattern.compile(
-          "(snapshot\\.json|model|(mentions|decisions)-\\d{5}\\.ndjson|assignments-\\d{5}\\.tsv)(\\.partial)?");
+          Arrays.stream(ExportFile.values())
+              .map(kind -> kind.fileName(0).replace("00000.", "\\d{5}\\."))
+              .collect(joining("|", "(snapshot\\.json|model|", ")(\\.partial)?")));
 
   /** A stream that breaks is fetched again, so none should be long. */
   private static final long MENTIONS_A_FILE = 250_000;
@@ -79,16 +84,27 @@ public final class Exporter {
     int pieces = (int) Math.min(wanted, Sharding.BUCKETS / parts);
     try (Parallel streams = new Parallel(STREAMS)) {
       streams.start(() -> client.download(path + "/model", partial("model")));
-      String decisions = path + "/decisions?part=" + part + "&parts=" + parts;
-      streams.start(() -> client.download(decisions, numbered("decisions-%05d.ndjson", part)));
+      streams.start(() -> download(path, ExportFile.DECISIONS, part, parts));
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
-        String slice = "?part=" + piece + "&parts=" + parts * pieces;
-        Path mentions = numbered("mentions-%05d.ndjson", piece);
-        Path assignments = numbered("assignments-%05d.tsv", piece);
-        streams.start(() -> client.download(path + "/mentions" + slice, mentions));
-        streams.start(() -> client.download(path + "/assignments" + slice, assignments));
+        int number = piece;
+        for (ExportFile kind : EnumSet.complementOf(EnumSet.of(ExportFile.DECISIONS))) {
+          streams.start(() -> download(path, kind, number, parts * pieces));
+        }
       }
       streams.awaitAll();
+    }
+  }
+
+  /** Only an admin may read superseded revisions. Any other token gets an export without them. */
+  private void download(String snapshot, ExportFile kind, int part, int parts)
+      throws IOException, InterruptedException {
+    String path = snapshot + "/" + kind.label() + "?part=" + part + "&parts=" + parts;
+    try {
+      client.download(path, partial(kind.fileName(part)));
+    } catch (RefusedException e) {
+      if (kind != ExportFile.SUPERSEDED || e.status() != 403) {
+        throw e;
+      }
     }
   }
 
@@ -99,10 +115,6 @@ public final class Exporter {
       String name = file.getFileName().toString();
       Files.move(file, file.resolveSibling(name.replace(PARTIAL, "")), ATOMIC_MOVE);
     }
-  }
-
-  private Path numbered(String pattern, int number) {
-    return partial(String.format(Locale.ROOT, pattern, number));
   }
 
   private Path partial(String name) {

@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.inference.rows.Ids;
 import coref.model.BadInputException;
@@ -26,6 +28,12 @@ record Changes(Epochs epochs, Queries queries) {
           long last = Math.max(feed.from(), feed.to());
           if (last > snapshot.epoch()) {
             return Epochs.unpublished(last).apply(snapshot);
+          }
+          long known = snapshot.provenance().historyFrom();
+          if (feed.from() < known) {
+            String detail =
+                "This service was restored from an export, and has the changes after epoch %d only.";
+            return completedFuture(new Problem(410, detail.formatted(known)).toReply());
           }
           return queries
               .reading(

@@ -14,6 +14,7 @@ import coref.model.Decision;
 import coref.server.Pool;
 import coref.server.gateway.Queries.Question;
 import coref.store.Batch;
+import coref.store.Manifest;
 import coref.store.answers.Cursor;
 import coref.store.answers.Page;
 import coref.store.answers.SnapshotReader;
@@ -87,7 +88,7 @@ final class DecisionEndpoints implements AutoCloseable {
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
                               : tickets
-                                  .call(() -> sign(draft))
+                                  .call(() -> sign(draft, snapshot))
                                   .thenCompose(ruling -> store(request, ruling)));
             })
         .orTimeout(PATIENCE_SECONDS, SECONDS);
@@ -116,8 +117,9 @@ final class DecisionEndpoints implements AutoCloseable {
     return Optional.empty();
   }
 
-  private Ruling sign(Draft draft) throws IOException {
-    long ticket = deployment.storage().pointer().nextTicket();
+  private Ruling sign(Draft draft, Manifest snapshot) throws IOException {
+    long ticket =
+        deployment.storage().pointer().nextTicket() + snapshot.provenance().ticketOffset();
     return new Ruling(
         draft.decision,
         draft.revokes,

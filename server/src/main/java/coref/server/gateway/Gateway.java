@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.server.EventLoop;
 import coref.server.Pool;
+import coref.store.ExportFile;
 import coref.store.Manifest;
 import coref.store.answers.SnapshotReader;
 import io.vertx.core.http.HttpServer;
@@ -31,6 +32,7 @@ public final class Gateway implements AutoCloseable {
   private final Queries queries;
   private final DecisionEndpoints decisions;
   private final Scorers scorers;
+  private final RestoreEndpoints restores;
   private final List<Route> routes;
   private final Limits limits;
 
@@ -49,6 +51,7 @@ public final class Gateway implements AutoCloseable {
     Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
     Operations operations = new Operations(deployment, epochs, ingest, metrics, blocking);
+    restores = new RestoreEndpoints(deployment, epochs, uploads, ingest);
     Pages pages = new Pages();
     routes =
         List.of(
@@ -67,13 +70,24 @@ public final class Gateway implements AutoCloseable {
             Route.delete("/v1/decisions/{id}", WRITE, decisions::revoke),
             Route.get("/v1/backlog", READ, ingest::backlog),
             Route.get("/v1/snapshots/{epoch}", READ, snapshots::describe),
-            Route.get("/v1/snapshots/{epoch}/assignments", READ, snapshots::assignments),
-            Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots::mentions),
+            Route.get(
+                "/v1/snapshots/{epoch}/assignments", READ, snapshots.lines(ExportFile.ASSIGNMENTS)),
+            Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots.lines(ExportFile.MENTIONS)),
+            Route.get(
+                "/v1/snapshots/{epoch}/redirects", READ, snapshots.lines(ExportFile.REDIRECTS)),
+            Route.get(
+                "/v1/snapshots/{epoch}/conflicts", READ, snapshots.lines(ExportFile.CONFLICTS)),
+            Route.get(
+                "/v1/snapshots/{epoch}/superseded", ADMIN, snapshots.lines(ExportFile.SUPERSEDED)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),
             Route.get("/v1/status/epochs", READ, operations::epochStatus),
             Route.post("/v1/refit", ADMIN, operations::refit),
+            Route.get("/v1/restore", ADMIN, restores::state),
+            Route.post("/v1/restore", ADMIN, restores::submit),
+            Route.delete("/v1/restore", ADMIN, restores::abort),
+            Route.post("/v1/restore/{kind}", ADMIN, restores::upload),
             Route.get("/healthz", null, operations::health),
             Route.get("/readyz", null, operations::readiness),
             Route.get("/metrics", null, operations::metrics),
@@ -150,6 +164,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     decisions.close();
     scorers.close();
+    restores.close();
     ingest.close();
     epochs.close();
     blocking.close();

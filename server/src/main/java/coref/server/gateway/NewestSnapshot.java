@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Throwables;
 import coref.store.EpochPointer;
+import coref.store.Format;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.util.Optional;
@@ -59,7 +61,13 @@ final class NewestSnapshot implements AutoCloseable {
     long began = System.nanoTime();
     return nextRead
         .whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began))
-        .exceptionallyCompose(failure -> failedFuture(unsure()));
+        .exceptionallyCompose(failure -> failedFuture(explain(failure)));
+  }
+
+  private static Problem explain(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof Format.TooNewException newer
+        ? Problem.unavailable("This node cannot answer: " + newer.getMessage() + ".")
+        : unsure();
   }
 
   private static Problem unsure() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.server.Pool;
+import coref.store.ExportFile;
 import coref.store.Manifest;
 import coref.store.answers.HandleRange;
 import coref.store.answers.SnapshotReader;
@@ -83,16 +84,11 @@ final class Snapshots {
     return StoredModels.bytesOf(deployment.storage().blobs(), model.address());
   }
 
-  CompletableFuture<Reply> assignments(Request request) {
-    return stream(
-        request,
-        "text/tab-separated-values; charset=utf-8",
-        slice(request),
-        SnapshotReader::assignments);
-  }
-
-  CompletableFuture<Reply> mentions(Request request) {
-    return stream(request, NDJSON, slice(request), SnapshotReader::mentions);
+  /** Streams one kind of an export's files, other than the decisions. */
+  Route.Endpoint lines(ExportFile kind) {
+    String type = kind.isJson() ? NDJSON : "text/tab-separated-values; charset=utf-8";
+    return request ->
+        stream(request, type, slice(request), (reader, rest) -> reader.lines(kind, rest));
   }
 
   CompletableFuture<Reply> decisions(Request request) {

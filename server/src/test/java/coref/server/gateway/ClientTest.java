@@ -145,7 +145,10 @@ class ClientTest {
             "model",
             "mentions-00000.ndjson",
             "assignments-00000.tsv",
-            "decisions-00000.ndjson");
+            "decisions-00000.ndjson",
+            "redirects-00000.tsv",
+            "conflicts-00000.ndjson",
+            "superseded-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
     assertThatThrownBy(() -> new Exporter(rig.client(), out).write("latest", 0, 1))

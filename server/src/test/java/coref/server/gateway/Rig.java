@@ -98,6 +98,17 @@ final class Rig implements Deployment, AutoCloseable {
   }
 
   Rig(Path folder, Limits limits, Listener listener) throws IOException {
+    this(folder, limits, listener, false);
+  }
+
+  /** Publishes nothing, even of what the folder holds already. */
+  static Rig withEpochsHeld(Path folder) throws IOException {
+    return new Rig(folder, Limits.DEFAULT, Listener.loopback(), true);
+  }
+
+  private Rig(Path folder, Limits limits, Listener listener, boolean epochsHeld)
+      throws IOException {
+    this.epochsHeld = epochsHeld;
     this.limits = limits;
     this.folder = folder;
     files = LocalStorage.open(folder, SHARDS);

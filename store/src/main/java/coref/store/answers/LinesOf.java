@@ -5,15 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
+import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.MentionJson;
+import coref.store.ExportFile;
 import coref.store.answers.SnapshotReader.Chunk;
 import java.io.ByteArrayOutputStream;
 
-/** The start of a slice, on one shard: its assignment as TSV, or its mentions as NDJSON. */
-record LinesOf(HandleRange slice, long shardEnd, boolean assignments)
-    implements ShardQuestion<Chunk> {
+/** The start of a slice, on one shard, as the lines of one kind of an export's files. */
+record LinesOf(HandleRange slice, long shardEnd, ExportFile file) implements ShardQuestion<Chunk> {
   /** A chunk ends with the line that reaches this: a few milliseconds, which queries can wait. */
   private static final int CHUNK_BYTES = 128 << 10;
 
@@ -29,11 +30,14 @@ record LinesOf(HandleRange slice, long shardEnd, boolean assignments)
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).varint(assignments ? 1 : 0);
+    out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(file.label());
   }
 
   static LinesOf readFrom(ByteReader in) {
-    return new LinesOf(new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), in.count() == 1);
+    return new LinesOf(
+        new HandleRange(in.fixed64(), in.fixed64()),
+        in.fixed64(),
+        ExportFile.withLabel(in.string()));
   }
 
   @Override
@@ -43,14 +47,11 @@ record LinesOf(HandleRange slice, long shardEnd, boolean assignments)
     shard
         .rows()
         .scan(
-            Tables.MENTIONS,
+            table(),
             slice.first(),
             covered[0],
             (handle, row) -> {
-              lines.writeBytes(
-                  assignments
-                      ? assignment(shard, handle, row)
-                      : MentionJson.toBytes(Lookup.mentionOf(row)));
+              lines.writeBytes(line(shard, handle, row));
               lines.write('\n');
               if (lines.size() >= CHUNK_BYTES) {
                 covered[0] = handle;
@@ -60,9 +61,26 @@ record LinesOf(HandleRange slice, long shardEnd, boolean assignments)
     out.bytes(lines.toByteArray()).fixed64(covered[0]);
   }
 
-  private static byte[] assignment(Lookup shard, long handle, byte[] row) {
-    return (Lookup.idOf(row) + '\t' + Ids.format(shard.assignment(handle).entity()))
-        .getBytes(UTF_8);
+  private Table table() {
+    return switch (file) {
+      case MENTIONS, ASSIGNMENTS -> Tables.MENTIONS;
+      case REDIRECTS -> Tables.REDIRECTS;
+      case CONFLICTS -> Tables.CONFLICTS;
+      case SUPERSEDED -> Tables.SUPERSEDED;
+      case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
+    };
+  }
+
+  private byte[] line(Lookup shard, long key, byte[] row) {
+    return switch (file) {
+      case ASSIGNMENTS -> columns(Lookup.idOf(row), shard.assignment(key).entity());
+      case REDIRECTS -> columns(Ids.format(key), shard.successor(key));
+      default -> MentionJson.toBytes(Lookup.mentionOf(row));
+    };
+  }
+
+  private static byte[] columns(String id, long entity) {
+    return (id + '\t' + Ids.format(entity)).getBytes(UTF_8);
   }
 
   @Override

@@ -7,6 +7,7 @@ import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import coref.model.Model;
+import coref.store.ExportFile;
 import coref.store.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,12 +120,17 @@ public final class SnapshotReader {
 
   /** The start of the slice's assignment, as TSV. */
   public CompletableFuture<Chunk> assignments(HandleRange slice) {
-    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), true));
+    return lines(ExportFile.ASSIGNMENTS, slice);
   }
 
   /** The start of the slice's mentions, as NDJSON, in the same order as its assignment. */
   public CompletableFuture<Chunk> mentions(HandleRange slice) {
-    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), false));
+    return lines(ExportFile.MENTIONS, slice);
+  }
+
+  /** The start of the slice's lines of this kind. For decisions, see {@link #decisions}. */
+  public CompletableFuture<Chunk> lines(ExportFile kind, HandleRange slice) {
+    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), kind));
   }
 
   private long shardEnd(long key) {

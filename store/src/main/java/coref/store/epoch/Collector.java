@@ -140,7 +140,7 @@ final class Collector implements AutoCloseable {
     List<Blobs.Listed> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
-    delete(listed, blob -> blob.epoch() > published);
+    delete(listed, blob -> blob.epoch() > published && !blob.isStaged());
   }
 
   private void delete(List<Blobs.Listed> listed, Predicate<Blobs.Listed> garbage)
@@ -179,7 +179,10 @@ final class Collector implements AutoCloseable {
   private void deleteBlobs(Manifest latest) throws IOException {
     delete(
         storage.blobs().list(),
-        blob -> blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
+        blob ->
+            blob.isStaged()
+                ? !latest.isEmpty()
+                : blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import coref.store.Manifest;
 import coref.store.Storage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,22 +144,24 @@ public final class EpochLoop implements AutoCloseable {
     collector.saw(published);
     attempts.follow(published.epoch() + 1);
     Cut cut = storage.log().cut(published.cut());
-    Manifest base = rebuilder.baseFor(published);
-    long refitRequests = Math.max(base.refitRequests(), storage.pointer().refitRequests());
-    if (base.equals(published)
-        && LogSource.between(base.cut(), cut).isEmpty()
-        && !builder.isWorthAnEpoch(base)
-        && refitRequests == base.refitRequests()) {
+    boolean mentionsWait = !LogSource.between(published.cut(), cut).isEmpty();
+    Optional<Rebuilder.Job> rebuild = rebuilder.jobFor(published, mentionsWait);
+    long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
+    if (rebuild.isEmpty()
+        && !mentionsWait
+        && !builder.isWorthAnEpoch(published)
+        && refitRequests == published.refitRequests()) {
       bursts.idle();
       attempts.idle();
       return false;
     }
+    attempts.began();
+    Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
     boolean beginsLoad =
         bursts.beginsLoad(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
-    attempts.began();
     Manifest next = builder.build(base, cut, refitRequests, beginsLoad);
     loader.load(next);
     LOG.info("epoch {}: publishing", next.epoch());

@@ -8,9 +8,13 @@ import coref.model.Model;
 import coref.store.Family;
 import coref.store.Format;
 import coref.store.Manifest;
-import coref.store.Provenance;
 import coref.store.answers.Directory;
+import coref.store.restore.Staging;
+import coref.store.restore.Submission;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,28 +27,63 @@ import org.slf4j.LoggerFactory;
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
 
+  /** Listing the blobs of a cluster is not cheap. */
+  private static final Duration STAGING_POLL = Duration.ofSeconds(2);
+
   private final Site site;
   private final EpochWorkers.Factory workers;
   private final Settings settings;
+  private final Staging staging;
+  private long nextLook = System.nanoTime();
 
   Rebuilder(Site site, EpochWorkers.Factory workers, Settings settings) {
     this.site = site;
     this.workers = workers;
     this.settings = settings;
+    this.staging = new Staging(site.storage().blobs());
   }
 
-  /** What the next epoch is built on. That is nearly always the newest snapshot itself. */
-  Manifest baseFor(Manifest published) throws IOException {
+  /** Work that yields the snapshot on which the next epoch is built. */
+  interface Job {
+    Manifest run() throws IOException;
+  }
+
+  /**
+   * Nearly always none: the next epoch is built on the newest snapshot itself.
+   *
+   * @param mentionsWait whether an epoch is about to be built anyway
+   */
+  Optional<Job> jobFor(Manifest published, boolean mentionsWait) throws IOException {
     if (published.needsUpgrade()) {
-      LOG.info(
-          "epoch {}: upgrading {} mentions from format {} to {}",
-          published.epoch() + 1,
-          published.resolution().mentions(),
-          published.provenance().format().label(),
-          Format.CURRENT.label());
-      return rebuild(published, blob -> false);
+      return Optional.of(() -> upgrade(published));
     }
-    return published;
+    if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextLook >= 0)) {
+      Staging.State staged = staging.state();
+      if (staged.isComplete()) {
+        return Optional.of(() -> restore(published, staged.slices()));
+      }
+      nextLook = System.nanoTime() + STAGING_POLL.toNanos();
+    }
+    return Optional.empty();
+  }
+
+  private Manifest upgrade(Manifest published) throws IOException {
+    LOG.info(
+        "epoch {}: upgrading {} mentions from format {} to {}",
+        published.epoch() + 1,
+        published.resolution().mentions(),
+        published.provenance().format().label(),
+        Format.CURRENT.label());
+    return rebuild(published, blob -> false);
+  }
+
+  private Manifest restore(Manifest empty, List<Submission> slices) throws IOException {
+    try {
+      return new Restorer(site, workers, settings, empty, slices).run();
+    } catch (Restorer.InconsistentExportException e) {
+      staging.refuse(e.getMessage());
+      throw e;
+    }
   }
 
   /**
@@ -64,14 +103,9 @@ final class Rebuilder {
             && base.provenance().format().model() == Model.format()
             && !lost.test(StoredModels.blobOf(fitted.address()));
     Model model = keepsModel ? StoredModels.load(site.storage().blobs(), fitted.address()) : null;
-    return rebuild(passes, base.resolution(), model, base.provenance().upgraded());
-  }
-
-  private Manifest rebuild(
-      RebuildPasses passes, Resolution previous, Model model, Provenance provenance)
-      throws IOException {
     passes.retain(segment -> segment.family() == Family.RECORD);
-    Resolution rebuilt = new Rebuild(passes.models(), settings, passes).run(previous, model);
-    return passes.result(rebuilt, provenance);
+    Resolution rebuilt =
+        new Rebuild(passes.models(), settings, passes).run(base.resolution(), model);
+    return passes.result(rebuilt, base.provenance().upgraded());
   }
 }

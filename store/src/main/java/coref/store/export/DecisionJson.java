@@ -7,12 +7,16 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.decisions.Docket;
 import coref.inference.decisions.Ruling.Signature;
 import coref.inference.decisions.Verdict;
 import coref.model.BadInputException;
 import coref.model.Decision;
 import java.io.IOException;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A decision as the API and an export show it. */
 public final class DecisionJson {
@@ -40,8 +44,43 @@ public final class DecisionJson {
         "revoked", verdict.stands() ? null : sign(json.objectNode(), verdict.revoked()));
   }
 
+  /** With the ticket, by which a restore keeps the decisions in their order. */
   public static byte[] toLine(Verdict verdict) {
-    return (of(verdict) + "\n").getBytes(UTF_8);
+    return (of(verdict).put("ticket", verdict.made().ticket()) + "\n").getBytes(UTF_8);
+  }
+
+  /** Reads {@link #toLine}. The first exports have no tickets, and the times stand in for them. */
+  public static Verdict verdictIn(JsonNode json) {
+    long ticket = json.has("ticket") ? json.path("ticket").asLong() : Math.max(1, timeIn(json));
+    if (ticket < 1 || ticket > Docket.END / 2) {
+      throw new BadInputException("\"ticket\" is " + ticket + ", which coref never gave out");
+    }
+    List<Decision> contradicts = new ArrayList<>();
+    for (JsonNode id : json.path("contradicts")) {
+      contradicts.add(Decision.withId(id.asText()).orElseThrow(DecisionJson::notADecision));
+    }
+    Signature revoked =
+        json.hasNonNull("revoked") ? signatureIn(json.path("revoked"), ticket + 1) : Signature.NONE;
+    return new Verdict(
+        decisionIn(json),
+        signatureIn(json, ticket),
+        ticket,
+        revoked,
+        json.path("in_force").asBoolean(),
+        contradicts);
+  }
+
+  private static Signature signatureIn(JsonNode json, long ticket) {
+    return new Signature(
+        ticket, timeIn(json), json.path("author").asText(""), json.path("note").asText(""));
+  }
+
+  private static long timeIn(JsonNode json) {
+    try {
+      return Instant.parse(json.path("time").asText()).toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new BadInputException("\"time\" is not a time such as 2027-01-05T12:00:00Z");
+    }
   }
 
   private static ObjectNode sign(ObjectNode json, Signature signature) {

@@ -14,12 +14,15 @@ import coref.model.Hashes;
 import coref.model.Lines;
 import coref.model.Mention;
 import coref.model.Model;
+import coref.store.ExportFile;
+import coref.store.Format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,13 +37,22 @@ public record Export(Path folder) {
   /** Escapes can make a mention's line longer than the one that it came in. */
   private static final int MAX_LINE_BYTES = 8 * Lines.MAX_LINE_BYTES;
 
+  /** Raise it when an older build would lose something by passing over what is new. */
+  private static final int FORMAT = 2;
+
   /**
    * What snapshot.json holds.
    *
    * @param digest of this folder's mentions, assignments and decisions, or null if the exporter
    *     gave none
+   * @param digests of each further kind of file that was exported
    */
-  record Header(Claim claim, int part, int parts, String digest) {}
+  public record Header(
+      Claim claim, int part, int parts, String digest, Map<ExportFile, String> digests) {
+    public boolean has(ExportFile kind) {
+      return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
+    }
+  }
 
   /**
    * Completes the export by writing snapshot.json, once the other files are there. It adds a digest
@@ -58,6 +70,12 @@ public record Export(Path folder) {
     }
     ObjectNode json = (ObjectNode) JSON.readTree(snapshot);
     json.put("part", part).put("parts", parts).put("digest", HexFormat.of().toHexDigits(digest));
+    ObjectNode digests = json.put("export_format", FORMAT).putObject("digests");
+    for (ExportFile kind : ExportFile.values()) {
+      if (!ExportFile.FIRST.contains(kind) && !files(kind).isEmpty()) {
+        digests.put(kind.label(), digestOf(kind));
+      }
+    }
     Files.writeString(folder.resolve("snapshot.json"), json.toPrettyString() + "\n");
   }
 
@@ -73,22 +91,65 @@ public record Export(Path folder) {
     }
   }
 
-  Header header() throws IOException {
+  public Header header() throws IOException {
     if (!Files.isDirectory(folder)) {
       throw new BadInputException(
           folder + ": no such folder; give the one that `coref export` wrote");
     }
     try {
       JsonNode json = JSON.readTree(required("snapshot.json"));
+      if (json.path("export_format").asInt(1) > FORMAT) {
+        throw new Format.TooNewException("of exports " + json.path("export_format"), "" + FORMAT);
+      }
+      Map<ExportFile, String> digests = new EnumMap<>(ExportFile.class);
+      for (Map.Entry<String, JsonNode> digest : json.path("digests").properties()) {
+        digests.put(ExportFile.withLabel(digest.getKey()), digest.getValue().asText());
+      }
       return new Header(
           Claim.of(json),
           json.path("part").asInt(0),
           json.path("parts").asInt(1),
-          json.path("digest").textValue());
+          json.path("digest").textValue(),
+          digests);
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve("snapshot.json") + " is not JSON: " + e.getOriginalMessage());
     }
+  }
+
+  /**
+   * Fails unless the files of each later kind are those that were exported, no more and no fewer.
+   */
+  void requireDigests(Header header) throws IOException {
+    for (ExportFile kind : ExportFile.values()) {
+      String expected = header.digests().getOrDefault(kind, HexFormat.of().toHexDigits(0L));
+      if (!ExportFile.FIRST.contains(kind) && !expected.equals(digestOf(kind))) {
+        throw new InvalidExportException(
+            folder.resolve(kind.glob())
+                + ": lines are missing, or were changed after the export: the digest in snapshot.json differs");
+      }
+    }
+  }
+
+  private String digestOf(ExportFile kind) throws IOException {
+    long[] digest = {0};
+    for (Path file : files(kind)) {
+      readLines(file, line -> digest[0] += Hashes.of(line.bytes()));
+    }
+    return HexFormat.of().toHexDigits(digest[0]);
+  }
+
+  /** False if its model is intact but of an older format, which this build cannot score under. */
+  public boolean canBeScored() throws IOException {
+    String version = header().claim().model();
+    byte[] bytes = version == null ? new byte[0] : required("model");
+    if (!Model.versionOf(bytes).equals(version)) {
+      return true;
+    }
+    if (Model.formatOf(bytes) > Model.format()) {
+      throw new Format.TooNewException("of models " + Model.formatOf(bytes), "" + Model.format());
+    }
+    return Model.formatOf(bytes) == Model.format();
   }
 
   /** The model, if it is the one that the snapshot names. Null for a snapshot that has none. */
@@ -97,6 +158,15 @@ public record Export(Path folder) {
       return null;
     }
     byte[] bytes = required("model");
+    if (Model.formatOf(bytes) != Model.format()
+        && Files.exists(folder.resolve("snapshot.json"))
+        && !canBeScored()) {
+      throw new InvalidExportException(
+          ("%s has a model of format %d, and this version scores only under %d. `coref verify"
+                  + " --no-score` checks all but the score, and `coref restore` takes the export."
+                  + " Only the version that wrote it can recompute its score")
+              .formatted(folder, Model.formatOf(bytes), Model.format()));
+    }
     Model model;
     try {
       model = Model.fromBytes(bytes);
@@ -115,17 +185,17 @@ public record Export(Path folder) {
   }
 
   List<Path> mentionFiles() throws IOException {
-    return files("mentions*.ndjson");
+    return files(ExportFile.MENTIONS);
   }
 
   List<Path> assignmentFiles() throws IOException {
-    return files("assignments*.tsv");
+    return files(ExportFile.ASSIGNMENTS);
   }
 
   /** Gives each decision that is not revoked, and returns the decisions' share of the digest. */
   long readDecisions(Consumer<Decision> consumer) throws IOException {
     long[] digest = {0};
-    for (Path file : files("decisions*.ndjson")) {
+    for (Path file : files(ExportFile.DECISIONS)) {
       readLines(
           file,
           line -> {
@@ -162,19 +232,30 @@ public record Export(Path folder) {
         file,
         line -> {
           String text = new String(line.bytes(), UTF_8);
-          int tab = text.indexOf('\t');
-          if (tab < 1 || tab == text.length() - 1 || tab != text.lastIndexOf('\t')) {
-            throw new BadInputException("expected a mention id, a tab and an entity id");
-          }
+          String[] columns = columns(text);
           digest[0] += Hashes.of(text);
-          consumer.accept(text.substring(0, tab), text.substring(tab + 1));
+          consumer.accept(columns[0], columns[1]);
         });
     return digest[0];
   }
 
+  /** The two columns of an assignment or a redirect. */
+  public static String[] columns(String line) {
+    int tab = line.indexOf('\t');
+    if (tab < 1 || tab == line.length() - 1 || tab != line.lastIndexOf('\t')) {
+      throw new BadInputException("expected a mention id, a tab and an entity id");
+    }
+    return new String[] {line.substring(0, tab), line.substring(tab + 1)};
+  }
+
+  /** The lines of one of the files. */
+  public static Lines lines(InputStream file) {
+    return new Lines(file, MAX_LINE_BYTES).keepingByteOrderMark();
+  }
+
   private static void readLines(Path file, Consumer<Lines> consumer) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      Lines lines = new Lines(in, MAX_LINE_BYTES).keepingByteOrderMark();
+      Lines lines = lines(in);
       try {
         while (lines.next()) {
           consumer.accept(lines);
@@ -183,6 +264,10 @@ public record Export(Path folder) {
         throw new InvalidExportException(file + ":" + lines.number() + ": " + e.getMessage());
       }
     }
+  }
+
+  public List<Path> files(ExportFile kind) throws IOException {
+    return files(kind.glob());
   }
 
   List<Path> files(String glob) throws IOException {

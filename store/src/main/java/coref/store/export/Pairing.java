@@ -36,6 +36,7 @@ final class Pairing {
    * @return whether the lines have the digest that the exporter recorded
    */
   boolean run(Consumer<ExportedMember> consumer) throws IOException {
+    export.requireDigests(header);
     List<Path> mentionFiles = export.mentionFiles();
     List<Path> assignmentFiles = export.assignmentFiles();
     int buckets = workspace.buckets(assignmentFiles);

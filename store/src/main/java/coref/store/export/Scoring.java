@@ -21,7 +21,7 @@ final class Scoring {
   private final int buckets;
   private final Spill members;
 
-  /** The model is null if the snapshot has none. */
+  /** Without a model it only counts, and checks the types. */
   Scoring(Model model, Workspace workspace, int buckets) {
     this.model = model;
     this.workspace = workspace;
@@ -31,12 +31,6 @@ final class Scoring {
 
   /** Thread-safe. */
   void add(ExportedMember member) {
-    if (model == null) {
-      throw new InvalidExportException(
-          "the snapshot is said to be empty, but has the mention \""
-              + member.mention().id()
-              + "\"");
-    }
     // Hashed twice, since across machines the first hash has chosen which entities come here.
     members.add(Hashes.of(Hashes.of(member.entity()), 0), member::writeTo);
   }
@@ -58,7 +52,8 @@ final class Scoring {
           String id = member.entity();
           Mention mention = member.mention();
           Entity entity =
-              entities.computeIfAbsent(id, absent -> new Entity(mention.type(), model.empty()));
+              entities.computeIfAbsent(
+                  id, absent -> new Entity(mention.type(), model == null ? null : model.empty()));
           if (entity.type != mention.type()) {
             throw new InvalidExportException(
                 "entity "
@@ -67,11 +62,16 @@ final class Scoring {
                     + mention.id()
                     + "\"");
           }
-          entity.summary.add(model.summarize(mention).tie(member.ties()));
+          if (model != null) {
+            entity.summary.add(model.summarize(mention).tie(member.ties()));
+          }
           mentions[0]++;
         });
     Files.delete(workspace.file("members", bucket));
-    long score = entities.values().stream().mapToLong(entity -> entity.summary.score()).sum();
+    long score =
+        model == null
+            ? 0
+            : entities.values().stream().mapToLong(entity -> entity.summary.score()).sum();
     return new Totals(mentions[0], entities.size(), score);
   }
 }

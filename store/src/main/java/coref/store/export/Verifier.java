@@ -33,12 +33,17 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
 
   /** Verifies an export, or all the slices of one, and returns what it rightly claims. */
   public Claim verify(List<Path> folders) throws IOException {
+    return verify(folders, true);
+  }
+
+  /** The same, perhaps without the score, which needs a model of this build's format. */
+  public Claim verify(List<Path> folders, boolean scored) throws IOException {
     List<Export> exports = folders.stream().map(Export::new).toList();
     List<Export.Header> headers = new ArrayList<>();
     List<Path> mentionFiles = new ArrayList<>();
     for (Export export : exports) {
       Export.Header header = export.header();
-      export.model(header.claim());
+      requireModel(export, header, scored);
       headers.add(header);
       mentionFiles.addAll(export.mentionFiles());
     }
@@ -47,7 +52,10 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
             "slice", headers.stream().map(h -> new Piece(h.claim(), h.part(), h.parts())).toList());
     try (Workspace workspace = workspace()) {
       Scoring scoring =
-          new Scoring(exports.get(0).model(claim), workspace, workspace.buckets(mentionFiles));
+          new Scoring(
+              scored ? exports.get(0).model(claim) : null,
+              workspace,
+              workspace.buckets(mentionFiles));
       Export edited = null;
       for (int i = 0; i < exports.size(); i++) {
         if (!new Pairing(exports.get(i), headers.get(i), workspace).run(scoring::add)) {
@@ -55,12 +63,36 @@ public record Verifier(Path temporary, int threads, long memoryBytes) {
         }
       }
       // The digest is told last, since it cannot say what is wrong.
-      scoring.finish().require(claim);
+      Totals totals = scoring.finish();
+      (scored ? totals : new Totals(totals.mentions(), totals.entities(), claim.score()))
+          .require(claim);
       if (edited != null) {
         throw edited(edited);
       }
     }
     return claim;
+  }
+
+  /** The model has to be intact even if it is not used. */
+  private static void requireModel(Export export, Export.Header header, boolean used)
+      throws IOException {
+    if (used || export.canBeScored()) {
+      export.model(header.claim());
+    }
+  }
+
+  /**
+   * Checks what one slice can show: each of its mentions is assigned once, and its digests hold.
+   */
+  public void verifySlice(Path folder) throws IOException {
+    Export export = new Export(folder);
+    Export.Header header = export.header();
+    requireModel(export, header, false);
+    try (Workspace workspace = workspace()) {
+      if (!new Pairing(export, header, workspace).run(member -> {})) {
+        throw edited(export);
+      }
+    }
   }
 
   /** Checks the mentions of one slice, and deals them by entity into the folders out/share-N. */

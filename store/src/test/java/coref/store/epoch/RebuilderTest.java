@@ -105,7 +105,7 @@ final class RebuilderTest {
     Format now = Format.CURRENT;
     Manifest old = withFormat(new Format(now.record(), now.tables(), now.model() - 1, now.words()));
 
-    Manifest upgraded = builder.rebuilder().baseFor(old);
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
 
     assertThat(old.needsUpgrade()).isTrue();
     assertThat(upgraded.needsUpgrade()).isFalse();

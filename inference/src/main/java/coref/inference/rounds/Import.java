@@ -1,0 +1,53 @@
+package coref.inference.rounds;
+
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
+
+/**
+ * Stores the bodies of an export, without resolving them. The mentions have to come before their
+ * conflicts and superseded revisions. Each method may throw {@link OverflowException}.
+ */
+public record Import(Workers workers, Settings settings) {
+  public void mentions(Source source) {
+    send(source);
+    Admit.runOn(workers, new Admit(0, settings.mostBytes()));
+  }
+
+  public void conflicts(Source source) {
+    send(source);
+    workers.run(new KeepBodies(true));
+  }
+
+  public void superseded(Source source) {
+    send(source);
+    workers.run(new KeepBodies(false));
+  }
+
+  private void send(Source source) {
+    new Read(source, settings.mostBytes(), new CountBearers.Watch(null, null)).runOn(workers);
+  }
+
+  /** Keeps bodies as what the export says that they are. {@link Admit} would rank them again. */
+  private record KeepBodies(boolean conflicts) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      Lookup lookup = new Lookup(shard, Tables.of(0));
+      mail.each(
+          Channels.MENTIONS,
+          (key, in) -> {
+            byte[] body = in.bytes();
+            long handle = lookup.handleOf(Lookup.idOf(body));
+            if (conflicts) {
+              Admit.keepConflict(handle, body, shard, tally);
+            } else {
+              Admit.keepSuperseded(handle, body, shard, tally);
+            }
+          });
+    }
+  }
+}

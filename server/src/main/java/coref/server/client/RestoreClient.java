@@ -1,0 +1,215 @@
+package coref.server.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.Lines;
+import coref.store.ExportFile;
+import coref.store.export.Export;
+import coref.store.export.Verifier;
+import coref.store.restore.Chunk;
+import coref.store.restore.Submission;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Checks and uploads the slices of an export, and waits for their epoch. Every step is safe to
+ * repeat, so after any failure the whole restore can be run again.
+ */
+public final class RestoreClient {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String PATH = "/v1/restore";
+  private static final int UPLOADS = 4;
+  private static final long POLL_MILLIS = 500;
+  private static final Duration FAILING_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A gateway may not see at once what another has stored. */
+  private static final long LAG_SECONDS = 60;
+
+  private final CorefClient client;
+  private final Consumer<String> progress;
+
+  public RestoreClient(CorefClient client, Consumer<String> progress) {
+    this.client = client;
+    this.progress = progress;
+  }
+
+  /**
+   * Restores an export, or all the slices of one, and returns the newest snapshot.
+   *
+   * @param above an epoch to go on above, besides the export's
+   */
+  public JsonNode restore(List<Path> folders, Verifier verifier, long above)
+      throws IOException, InterruptedException {
+    Export first = new Export(folders.get(0));
+    String export = nameOf(first, above);
+    if (!isUnderWay(export)) {
+      progress.accept("Checking the export.");
+      verifier.verify(folders, first.canBeScored());
+      abort();
+      for (Path folder : folders) {
+        send(new Export(folder), above);
+      }
+    }
+    return await(first, export);
+  }
+
+  /** The same while other machines upload the other slices. Empty if some are still to come. */
+  public Optional<JsonNode> restoreSome(List<Path> folders, Verifier verifier, long above)
+      throws IOException, InterruptedException {
+    Export first = new Export(folders.get(0));
+    String export = nameOf(first, above);
+    boolean complete = isUnderWay(export);
+    for (int i = 0; i < folders.size() && !complete; i++) {
+      progress.accept("Checking " + folders.get(i));
+      verifier.verifySlice(folders.get(i));
+      complete = send(new Export(folders.get(i)), above);
+    }
+    return complete ? Optional.of(await(first, export)) : Optional.empty();
+  }
+
+  private static String nameOf(Export slice, long above) throws IOException {
+    Export.Header header = slice.header();
+    return new Submission(header.claim(), header.part(), header.parts(), above, List.of()).export();
+  }
+
+  /**
+   * Fails unless the service can take this export.
+   *
+   * @return whether it has all of it already, and is restoring it
+   */
+  private boolean isUnderWay(String export) throws IOException, InterruptedException {
+    JsonNode state = client.get(PATH);
+    String other = state.path("export").asText();
+    switch (state.path("state").asText()) {
+      case "not_empty" -> throw refusal("The service is not empty; restore into a new one.");
+      case "restored" ->
+          throw refusal(
+              "The service is not empty: %s was restored into it, as epoch %s."
+                  .formatted(
+                      other.equals(export) ? "this export" : "another export",
+                      state.path("epoch")));
+      case "restoring" -> {
+        if (!other.equals(export)) {
+          throw refusal("Another export is being restored (" + other + "); --abort gives it up.");
+        }
+        return true;
+      }
+      default -> {
+        return false;
+      }
+    }
+  }
+
+  private static IOException refusal(String reason) {
+    return new IOException(reason + " Nothing was changed.");
+  }
+
+  /** Drops whatever has been uploaded. A restore that is nearly done may be published even so. */
+  public void abort() throws IOException, InterruptedException {
+    client.delete(PATH);
+  }
+
+  /** Returns whether the service now has every slice. */
+  private boolean send(Export slice, long above) throws IOException, InterruptedException {
+    Export.Header header = slice.header();
+    List<Chunk> chunks = Collections.synchronizedList(new ArrayList<>());
+    try (Parallel uploads = new Parallel(UPLOADS)) {
+      Uploader uploader = (kind, body) -> uploads.start(() -> chunks.add(upload(kind, body)));
+      if (header.part() == 0 && header.claim().model() != null) {
+        uploader.upload(Chunk.MODEL, Files.readAllBytes(slice.folder().resolve("model")));
+      }
+      for (ExportFile kind : ExportFile.values()) {
+        for (Path file : slice.files(kind)) {
+          divide(file, kind, uploader);
+        }
+      }
+      uploads.awaitAll();
+    }
+    progress.accept("Uploaded " + slice.folder());
+    Submission submission =
+        new Submission(header.claim(), header.part(), header.parts(), above, chunks);
+    try {
+      String state = client.post(PATH, JSON.writeValueAsString(submission)).path("state").asText();
+      return !state.equals("receiving");
+    } catch (RefusedException e) {
+      // An earlier try, whose answer was lost, may have been restored since.
+      if (e.status() == 409
+          && client.get(PATH).path("export").asText().equals(submission.export())) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  private interface Uploader {
+    void upload(String kind, byte[] body) throws IOException, InterruptedException;
+  }
+
+  private static void divide(Path file, ExportFile kind, Uploader uploader)
+      throws IOException, InterruptedException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (InputStream in = Files.newInputStream(file)) {
+      for (Lines lines = Export.lines(in); lines.next(); ) {
+        body.writeBytes(lines.bytes());
+        body.write('\n');
+        if (body.size() >= Chunk.TARGET_BYTES) {
+          uploader.upload(kind.label(), body.toByteArray());
+          body.reset();
+        }
+      }
+    }
+    if (body.size() > 0) {
+      uploader.upload(kind.label(), body.toByteArray());
+    }
+  }
+
+  private Chunk upload(String kind, byte[] body) throws IOException, InterruptedException {
+    return JSON.treeToValue(client.post(PATH + "/" + kind, body), Chunk.class);
+  }
+
+  /** Returns the first snapshot that holds the export, or a later one. */
+  private JsonNode await(Export first, String export) throws IOException, InterruptedException {
+    progress.accept("The service has the whole export, and is building its tables.");
+    if (!first.header().has(ExportFile.REDIRECTS)) {
+      progress.accept("The version that wrote this export left out redirects and conflicts.");
+    }
+    FailureWatch failures = new FailureWatch(client, FAILING_TIMEOUT);
+    String told = null;
+    for (long seenAt = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
+      JsonNode answer = client.get(PATH);
+      String state = answer.path("state").asText();
+      boolean ours = answer.path("export").asText().equals(export);
+      if (state.equals("restored") && ours) {
+        return client.latest();
+      }
+      if (state.equals("restored") || state.equals("not_empty")) {
+        throw new IOException(
+            "Other mentions were published first, so nothing was restored. Hold the feeds, and restore into a new service.");
+      }
+      if (state.equals("refused")) {
+        throw new IOException(answer.path("detail").asText());
+      }
+      if (state.equals("restoring") && ours) {
+        seenAt = System.nanoTime();
+        failures.check();
+        if (failures.failure() != null && !failures.failure().equals(told)) {
+          told = failures.failure();
+          progress.accept(told);
+        }
+      } else if (System.nanoTime() - seenAt > SECONDS.toNanos(LAG_SECONDS)) {
+        throw new IOException("The restore was aborted, or an upload was lost. Run it again.");
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.server.Pool;
+import coref.store.Manifest;
+import coref.store.Provenance;
+import coref.store.restore.Chunk;
+import coref.store.restore.Staging;
+import coref.store.restore.Submission;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes an export into {@link Staging} while the service is empty, and tells how far it has come.
+ */
+final class RestoreEndpoints implements AutoCloseable {
+  private final Deployment deployment;
+  private final Epochs epochs;
+  private final Uploads uploads;
+  private final Ingest ingest;
+  private final Staging staging;
+  private final Pool pool = Pool.yielding("restore", 4);
+
+  private interface BodyReader {
+    Reply read(InputStream body) throws IOException;
+  }
+
+  RestoreEndpoints(Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.uploads = uploads;
+    this.ingest = ingest;
+    this.staging = new Staging(deployment.storage().blobs());
+  }
+
+  CompletableFuture<Reply> upload(Request request) {
+    return withBody(
+        request,
+        body -> {
+          Chunk chunk = staging.upload(request.argument(), body);
+          return Reply.object(
+              json -> {
+                json.writeStringField("kind", chunk.kind());
+                json.writeStringField("blob", chunk.blob());
+                json.writeStringField("checksum", chunk.checksum());
+              });
+        });
+  }
+
+  CompletableFuture<Reply> submit(Request request) {
+    return withBody(
+        request,
+        body -> {
+          Submission slice = Staging.parse(body.readAllBytes());
+          Staging.State before = staging.state();
+          if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
+            throw new Problem(
+                409, "Another export is being restored: " + before.slices().get(0).export() + ".");
+          }
+          staging.submit(slice);
+          deployment.wake();
+          return describe(epochs.lastSeen()).withStatus(202);
+        });
+  }
+
+  CompletableFuture<Reply> abort(Request request) {
+    return whileEmpty(
+        () -> {
+          staging.clear();
+          return describe(epochs.lastSeen());
+        });
+  }
+
+  CompletableFuture<Reply> state(Request request) {
+    return epochs.readLatest(snapshot -> pool.call(() -> describe(snapshot)));
+  }
+
+  private CompletableFuture<Reply> withBody(Request request, BodyReader reader) {
+    Context loop = Vertx.currentContext();
+    return uploads
+        .receive(request.http())
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenCompose(
+            upload ->
+                whileEmpty(() -> reader.read(upload.read()))
+                    .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release())));
+  }
+
+  private CompletableFuture<Reply> whileEmpty(Callable<Reply> work) {
+    return epochs
+        .latest()
+        .thenCompose(
+            snapshot ->
+                isEmpty(snapshot)
+                    ? pool.call(work)
+                    : completedFuture(
+                        new Problem(
+                                409,
+                                "The service is not empty; restore into a new one. Nothing was changed.")
+                            .toReply()));
+  }
+
+  private boolean isEmpty(Manifest snapshot) {
+    return snapshot.isEmpty() && ingest.waiting(snapshot) == 0;
+  }
+
+  private Reply describe(Manifest snapshot) throws IOException {
+    Staging.State staged = snapshot.isEmpty() ? staging.state() : null;
+    return Reply.object(
+        json -> {
+          Provenance.Restore restore = snapshot.provenance().restore();
+          if (restore != null) {
+            json.writeStringField("state", "restored");
+            json.writeStringField("export", restore.export());
+            json.writeNumberField("epoch", restore.epoch());
+          } else if (staged == null || (!staged.isComplete() && !isEmpty(snapshot))) {
+            json.writeStringField("state", "not_empty");
+          } else {
+            write(staged, json);
+          }
+        });
+  }
+
+  private static void write(Staging.State staged, JsonGenerator json) throws IOException {
+    if (staged.refusal() != null) {
+      json.writeStringField("state", "refused");
+      json.writeStringField("detail", staged.refusal());
+    } else if (staged.slices().isEmpty()) {
+      json.writeStringField("state", "empty");
+    } else {
+      json.writeStringField("state", staged.isComplete() ? "restoring" : "receiving");
+      json.writeStringField("export", staged.slices().get(0).export());
+      json.writeObjectField("slices", staged.slices().stream().map(Submission::part).toList());
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,225 @@
+package coref.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.client.CorefClient;
+import coref.server.client.Exporter;
+import coref.server.client.RestoreClient;
+import coref.store.Blobs;
+import coref.store.ExportFile;
+import coref.store.export.Export;
+import coref.store.export.InvalidExportException;
+import coref.store.export.Verifier;
+import coref.store.local.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores the export of a service of three shards into one of five. */
+@Timeout(180)
+class RestoreTest {
+  @TempDir static Path source;
+  private static Exported whole;
+  private static List<Path> slices;
+  private static JsonNode snapshot;
+
+  @TempDir Path folder;
+  private Rig rig;
+  private Verifier verifier;
+
+  @BeforeAll
+  static void export() throws Exception {
+    try (Rig old = new Rig(source.resolve("data"), Limits.DEFAULT)) {
+      String revised = Rig.mention("m1", "Ada King").replace("}", ",\"revision\":2}");
+      old.resolve(
+          Rig.mentions(0, 200)
+              + Rig.mention("\uFEFFodd", "Zed Odd")
+              + Rig.mention("m0", "Rival Body")
+              + Rig.mention("m1", "Rival Too")
+              + revised);
+      for (int i = 10; i < 30; i += 2) {
+        decide(old, "same", "m" + i, "m" + (i + 1));
+      }
+      decide(old, "different", "m10", "m11");
+      old.client().delete("/v1/decisions/" + decide(old, "different", "m40", "m41"));
+      old.resolve(Rig.mention("last", "Grace Hopper"));
+      snapshot = old.client().latest();
+      whole = Exported.from(old.client(), source);
+      slices = List.of(source.resolve("slice0"), source.resolve("slice1"));
+      for (int part = 0; part < slices.size(); part++) {
+        new Exporter(old.client(), slices.get(part)).write("latest", part, slices.size());
+      }
+      Path byAnalyst = source.resolve("analyst");
+      CorefClient analyst =
+          new CorefClient(List.of(old.url), Rig.TOKENS.of(Role.READ), Duration.ZERO);
+      new Exporter(analyst, byAnalyst).write("latest", 0, 1);
+      assertThat(new Export(byAnalyst).files(ExportFile.SUPERSEDED)).isEmpty();
+    }
+  }
+
+  private static String decide(Rig rig, String kind, String one, String other) throws Exception {
+    String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"],\"author\":\"Ana\"}";
+    return rig.client().post("/v1/decisions", body.formatted(kind, one, other)).path("id").asText();
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    LocalStorage.open(folder.resolve("data"), 5).close();
+    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    verifier = Exported.verifier(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  private RestoreClient client() {
+    return new RestoreClient(rig.client(), line -> {});
+  }
+
+  private void assertRestored() throws Exception {
+    Exported restored = Exported.from(rig.client(), folder);
+    for (ExportFile kind : ExportFile.values()) {
+      assertThat(restored.lines(kind)).as(kind.label()).isNotEmpty().isEqualTo(whole.lines(kind));
+    }
+  }
+
+  @Test
+  void theWholeRecordComesBackAsTheEpochAfterTheExports() throws Exception {
+    JsonNode restored = client().restore(List.of(whole.folder()), verifier, 0);
+
+    assertRestored();
+    assertThat(restored.path("epoch").asLong()).isEqualTo(whole.epoch() + 1);
+    assertThat(restored.path("shards").asInt()).isEqualTo(5);
+    for (String figure :
+        List.of(
+            "mentions",
+            "entities",
+            "score",
+            "model",
+            "conflicts",
+            "decisions",
+            "contradicted",
+            "settled")) {
+      assertThat(restored.path(figure)).as(figure).isEqualTo(snapshot.path(figure));
+    }
+    for (String redirect : whole.lines(ExportFile.REDIRECTS)) {
+      String[] ids = Export.columns(redirect);
+      assertThat(rig.get("/v1/entities/" + ids[0]).json().path("id").asText()).isEqualTo(ids[1]);
+    }
+    assertThat(rig.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);
+    assertThat(rig.get("/v1/changes?from=0").status()).isEqualTo(410);
+    assertThat(rig.get("/v1/changes?from=" + whole.epoch()).json().path("changes")).isEmpty();
+    assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
+        .hasMessageContaining("not empty");
+  }
+
+  @Test
+  void slicesFromSeveralMachinesArePublishedWhenTheLastHasArrived() throws Exception {
+    assertThat(client().restoreSome(slices.subList(1, 2), verifier, 500)).isEmpty();
+    assertThat(client().restoreSome(slices.subList(1, 2), verifier, 0)).as("a retry").isEmpty();
+    assertThat(rig.client().latest().path("epoch").asLong()).isZero();
+    rig.close();
+    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+
+    JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500).orElseThrow();
+
+    assertThat(restored.path("epoch").asLong()).isEqualTo(501);
+    assertRestored();
+  }
+
+  @Test
+  void aRestoreOutlivesItsClientAndTheServiceAndHoldsWhatWasAcknowledgedMeanwhile()
+      throws Exception {
+    rig.epochsHeld = true;
+    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
+    new Thread(waiting).start();
+    Rig.await(() -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+    waiting.cancel(true);
+    assertThat(rig.post(Rig.mention("meanwhile", "Alan Turing")).status()).isEqualTo(200);
+    rig.close();
+
+    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    Rig.await(() -> rig.client().latest().path("epoch").asLong() > 0);
+
+    assertThat(rig.get("/v1/mentions/meanwhile").status()).isEqualTo(200);
+    assertThat(Exported.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS))
+        .containsAll(whole.lines(ExportFile.ASSIGNMENTS));
+  }
+
+  @Test
+  void aDamagedOrPartialExportIsRefusedBeforeAnythingIsSent() throws Exception {
+    assertThatThrownBy(() -> client().restore(slices.subList(0, 1), verifier, 0))
+        .hasMessageContaining("each of 2 slices");
+    for (ExportFile kind : ExportFile.values()) {
+      Path copy = copyOfWhole();
+      Path file = new Export(copy).files(kind).get(0);
+      List<String> lines = Files.readAllLines(file);
+      Files.write(file, lines.subList(1, lines.size()));
+      assertThatThrownBy(() -> client().restore(List.of(copy), verifier, 0))
+          .as(kind.label())
+          .isInstanceOf(InvalidExportException.class);
+    }
+    Path newer = copyOfWhole();
+    Path header = newer.resolve("snapshot.json");
+    Files.writeString(header, Files.readString(header).replaceAll("(export_format\" : )", "$199"));
+    assertThatThrownBy(() -> client().restore(List.of(newer), verifier, 0))
+        .hasMessageContaining("newer version of coref");
+
+    assertThat(rig.files.blobs().list()).isEmpty();
+  }
+
+  @Test
+  void theServiceRefusesLinesThatAreNotWhatTheyClaimAndStaysEmpty() throws Exception {
+    CorefClient api = rig.client();
+    assertThatThrownBy(() -> api.post("/v1/restore/assignments", "m0\tnobody"))
+        .hasMessageContaining("line 1");
+    JsonNode unassigned = api.post("/v1/restore/mentions", Rig.mentions(0, 2));
+    String claim = "{\"epoch\":9,\"mentions\":2,\"entities\":2}";
+    api.post(
+        "/v1/restore",
+        "{\"snapshot\":%s,\"parts\":1,\"chunks\":[%s]}".formatted(claim, unassigned));
+
+    Rig.await(() -> api.get("/v1/restore").path("state").asText().equals("refused"));
+    assertThat(api.get("/v1/restore").path("detail").asText()).contains("no entity id");
+    assertThat(api.latest().path("epoch").asLong()).isZero();
+    client().restore(List.of(whole.folder()), verifier, 0);
+    assertRestored();
+  }
+
+  @Test
+  void aServiceWithAcknowledgedMentionsIsNotEmpty() throws Exception {
+    rig.epochsHeld = true;
+    rig.client().ingest(Rig.mention("first", "Ada King").getBytes(UTF_8));
+
+    assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
+        .hasMessageContaining("not empty");
+    assertThatThrownBy(() -> rig.client().post("/v1/restore/mentions", Rig.mentions(0, 1)))
+        .hasMessageContaining("not empty");
+    assertThat(rig.files.blobs().list()).noneMatch(Blobs.Listed::isStaged);
+  }
+
+  private Path copyOfWhole() throws IOException {
+    Path copy = Files.createTempDirectory(folder, "copy");
+    try (Stream<Path> files = Files.list(whole.folder())) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
+  }
+}

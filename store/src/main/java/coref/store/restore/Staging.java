@@ -1,0 +1,142 @@
+package coref.store.restore;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.BadInputException;
+import coref.store.Blobs;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What has been uploaded for a restore. It is all kept in blobs, so it is as durable as a mention,
+ * and any gateway or distributor can go on where another stopped. The collector deletes it once the
+ * service is no longer empty. Thread-safe.
+ */
+public final class Staging {
+  private static final Logger LOG = LoggerFactory.getLogger(Staging.class);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** A blob that holds a submission, or else the reason why the distributor refused one. */
+  private record Note(Submission submission, String refusal) {}
+
+  /**
+   * @param slices those of one export that have arrived, in order, each once
+   * @param refusal why the last restore was given up, or null
+   */
+  public record State(List<Submission> slices, String refusal) {
+    public boolean isComplete() {
+      return refusal == null && !slices.isEmpty() && slices.size() == slices.get(0).parts();
+    }
+  }
+
+  private final Blobs blobs;
+  private final Map<Long, Note> notes = new ConcurrentHashMap<>();
+
+  public Staging(Blobs blobs) {
+    this.blobs = blobs;
+  }
+
+  /** Checks and stores lines of this {@link Chunk#kind}. */
+  public Chunk upload(String kind, InputStream body) throws IOException {
+    return Chunk.store(kind, body, blobs);
+  }
+
+  /** Reads a submission as the API takes it. */
+  public static Submission parse(byte[] json) {
+    try {
+      Submission submission = JSON.readValue(json, Submission.class);
+      if (submission != null) {
+        return submission;
+      }
+    } catch (IOException e) {
+      if (e.getCause() instanceof BadInputException reason) {
+        throw reason;
+      }
+    }
+    throw new BadInputException("the body is not a slice as /openapi.json describes it");
+  }
+
+  /** Stores the submission, and withdraws any earlier refusal. Repeating it does no harm. */
+  public void submit(Submission submission) throws IOException {
+    List<Long> refusals = new ArrayList<>();
+    notes(blobs.list())
+        .forEach(
+            (id, note) -> {
+              if (note.refusal != null) {
+                refusals.add(id);
+              }
+            });
+    blobs.deleteAll(refusals);
+    write(new Note(submission, null));
+  }
+
+  /** The export that is furthest along. A slice counts only while all of its chunks are there. */
+  public State state() throws IOException {
+    List<Blobs.Listed> listed = blobs.list();
+    Set<Long> stored =
+        listed.stream().filter(Blobs.Listed::isStaged).map(Blobs.Listed::id).collect(toSet());
+    Map<String, Map<Integer, Submission>> exports = new TreeMap<>();
+    for (Note note : notes(listed).values()) {
+      if (note.refusal != null) {
+        return new State(List.of(), note.refusal);
+      }
+      Submission slice = note.submission;
+      if (slice.chunks().stream().map(Chunk::id).allMatch(stored::contains)) {
+        exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).put(slice.part(), slice);
+      }
+    }
+    return exports.values().stream()
+        .map(slices -> new State(List.copyOf(slices.values()), null))
+        .max(Comparator.comparing(State::isComplete).thenComparing(state -> state.slices.size()))
+        .orElse(new State(List.of(), null));
+  }
+
+  /** Drops all that was uploaded, and leaves the reason for the client that waits. */
+  public void refuse(String reason) throws IOException {
+    List<Long> uploaded = staged();
+    write(new Note(null, reason));
+    blobs.deleteAll(uploaded);
+  }
+
+  /** Drops all that was uploaded. */
+  public void clear() throws IOException {
+    blobs.deleteAll(staged());
+  }
+
+  private List<Long> staged() throws IOException {
+    return blobs.list().stream().filter(Blobs.Listed::isStaged).map(Blobs.Listed::id).toList();
+  }
+
+  private void write(Note note) throws IOException {
+    blobs.write(JSON.writeValueAsBytes(note), Blobs.STAGED_NOTE);
+  }
+
+  /** One that cannot be read is still being written, or its writer died. Its client will retry. */
+  private Map<Long, Note> notes(List<Blobs.Listed> listed) {
+    Map<Long, Note> found = new TreeMap<>();
+    for (Blobs.Listed blob : listed) {
+      if (blob.epoch() == Blobs.STAGED_NOTE) {
+        try {
+          Note note = notes.get(blob.id());
+          found.put(
+              blob.id(), note != null ? note : JSON.readValue(blobs.read(blob.id()), Note.class));
+        } catch (IOException e) {
+          LOG.debug("passing over the staged blob {}", blob.id(), e);
+        }
+      }
+    }
+    notes.putAll(found);
+    notes.keySet().retainAll(found.keySet());
+    return found;
+  }
+}
