@@ -10,6 +10,8 @@ import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.Sources;
 import coref.model.features.Name;
 import coref.model.features.Words;
 import java.util.ArrayList;
@@ -89,7 +91,7 @@ public final class Ahead {
     System.out.printf(
         "%-6s %.3f   %s   %s%n",
         name,
-        Trial.of(model, whole).regret(),
+        Trial.of(model, new SampleBySource(Sources.ONE, List.of(whole))).regret(),
         bCubed(entity, planted -> !isRevised(planted)),
         bCubed(entity, this::isRevised));
   }

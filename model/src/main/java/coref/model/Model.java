@@ -6,6 +6,7 @@ import coref.model.fitting.Fit;
 import coref.model.fitting.Observation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Frozen weights that turn mentions into summaries. Immutable, and of bounded size. */
 public final class Model {
@@ -15,7 +16,7 @@ public final class Model {
   private static final int MAGIC = 0x4c444d43;
 
   /** Raise it whenever the bytes, the features or the factors change. */
-  private static final int FORMAT = 15;
+  private static final int FORMAT = 16;
 
   /** More rounds change little, and let relatives pass for noise. */
   private static final int ROUNDS = 4;
@@ -30,57 +31,102 @@ public final class Model {
   }
 
   private final long corpusSize;
-  private final Weights persons;
-  private final Weights companies;
+  private final Sources sources;
+
+  /** By source. */
+  private final List<Weights> persons;
+
+  private final List<Weights> companies;
   private final CommonValues common;
   private volatile String version;
 
-  private Model(long corpusSize, Weights persons, Weights companies) {
-    this(corpusSize, persons, companies, CommonValues.NONE);
-  }
-
-  private Model(long corpusSize, Weights persons, Weights companies, CommonValues common) {
-    this.common = common;
+  private Model(
+      long corpusSize,
+      Sources sources,
+      List<Weights> persons,
+      List<Weights> companies,
+      CommonValues common) {
     this.corpusSize = corpusSize;
+    this.sources = sources;
     this.persons = persons;
     this.companies = companies;
+    this.common = common;
+  }
+
+  /** Fits to a corpus that is taken for one source's. */
+  public static Model fit(Sample sample, Search search) {
+    return fit(new SampleBySource(Sources.ONE, List.of(sample)), search);
   }
 
   /**
-   * Fits without labels, by hard EM: resolves the sample, estimates the weights as if the result
-   * were true, and repeats. The same sample gives the same bytes, on any JVM.
+   * Fits without labels, each source as if it were alone. The same sample gives the same bytes, on
+   * any JVM.
    */
-  public static Model fit(Sample sample, Search search) {
+  public static Model fit(SampleBySource sample, Search search) {
+    List<Model> alone = sample.samples().stream().map(own -> fitAlone(own, search)).toList();
+    Sources sources = sample.sources();
+    return new Model(
+        alone.stream().mapToLong(Model::corpusSize).sum(),
+        sources,
+        bySource(alone, sources, Mention.Type.PERSON),
+        bySource(alone, sources, Mention.Type.COMPANY),
+        CommonValues.NONE);
+  }
+
+  private static List<Weights> bySource(List<Model> alone, Sources sources, Mention.Type type) {
+    List<Weights> bySource =
+        alone.stream().limit(sources.count(type)).map(model -> model.weights(type).get(0)).toList();
+    Weights.numberFieldsAlike(bySource);
+    return bySource;
+  }
+
+  /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
+  private static Model fitAlone(Sample sample, Search search) {
     Fit persons = sample.fit(Mention.Type.PERSON);
     Fit companies = sample.fit(Mention.Type.COMPANY);
-    Model model = new Model(sample.offered(), persons.guess(), companies.guess());
+    Model model = ofOneSource(sample, persons.guess(), companies.guess());
     int sampled = persons.observations().size() + companies.observations().size();
     int rounds = Math.max(1, Math.min(ROUNDS, SEARCHED / (sampled + 1)));
     for (int round = 0; round < rounds; round++) {
       model =
-          new Model(
-              sample.offered(),
+          ofOneSource(
+              sample,
               persons.estimate(model.resolve(persons, model.persons, search)),
               companies.estimate(model.resolve(companies, model.companies, search)));
     }
     return model;
   }
 
-  private int[] resolve(Fit fit, Weights weights, Search search) {
+  private static Model ofOneSource(Sample sample, Weights persons, Weights companies) {
+    return new Model(
+        sample.offered(), Sources.ONE, List.of(persons), List.of(companies), CommonValues.NONE);
+  }
+
+  private int[] resolve(Fit fit, List<Weights> weights, Search search) {
     List<Summary> mentions =
         fit.observations().stream()
             .map(Observation::features)
-            .map(features -> Summary.of(features, weights, common))
+            .map(features -> Summary.of(features, weights, 0, common))
             .toList();
     return mentions.isEmpty() ? new int[0] : search.partition(this, mentions);
   }
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
-    return Summary.of(Features.of(mention), weights(mention.type()), common);
+    return Summary.of(Features.of(mention), weights(mention.type()), sources.of(mention), common);
   }
 
-  Weights weights(Mention.Type type) {
+  /** False if the mention is laid out as no source's was at the fit. Many such call for a refit. */
+  public boolean isFamiliar(Mention mention) {
+    return sources.isFamiliar(mention);
+  }
+
+  /** Those of the mention's type and source. */
+  Weights weights(Mention mention) {
+    return weights(mention.type()).get(sources.of(mention));
+  }
+
+  private List<Weights> weights(Mention.Type type) {
     return type == Mention.Type.PERSON ? persons : companies;
   }
 
@@ -93,7 +139,7 @@ public final class Model {
    * those of mentions for which the list {@linkplain CommonValues#differsFor differs}.
    */
   public Model with(CommonValues more) {
-    return new Model(corpusSize, persons, companies, common.with(more));
+    return new Model(corpusSize, sources, persons, companies, common.with(more));
   }
 
   /** A summary of no mentions, to add others to. */
@@ -136,13 +182,14 @@ public final class Model {
   }
 
   /**
-   * A magic number, the format, the corpus's size, each type's weights, the common values, and a
-   * checksum.
+   * A magic number, the format, the corpus's size, the sources, the weights of each, the common
+   * values, and a checksum.
    */
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().fixed32(MAGIC).fixed32(FORMAT).varint(corpusSize);
-    persons.writeTo(out);
-    companies.writeTo(out);
+    sources.writeTo(out);
+    persons.forEach(weights -> weights.writeTo(out));
+    companies.forEach(weights -> weights.writeTo(out));
     common.writeTo(out);
     return out.fixed64(Hashes.of(out.toBytes())).toBytes();
   }
@@ -164,10 +211,19 @@ public final class Model {
       throw new BadInputException("the model is damaged: its checksum is wrong; copy it again");
     }
     try {
-      return new Model(
-          in.varint(), Weights.read(in, true), Weights.read(in, false), CommonValues.read(in));
+      long corpusSize = in.varint();
+      Sources sources = Sources.read(in);
+      List<Weights> persons = readWeights(in, sources, Mention.Type.PERSON);
+      List<Weights> companies = readWeights(in, sources, Mention.Type.COMPANY);
+      return new Model(corpusSize, sources, persons, companies, CommonValues.read(in));
     } catch (IndexOutOfBoundsException e) {
       throw new BadInputException("the model was not written by coref; fit it again");
     }
+  }
+
+  private static List<Weights> readWeights(ByteReader in, Sources sources, Mention.Type type) {
+    return Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
+        .limit(sources.count(type))
+        .toList();
   }
 }

@@ -129,6 +129,16 @@ public final class Sample {
     return List.copyOf(new TreeMap<>(mentions(clans, type)).values());
   }
 
+  /** The sources that it shows. */
+  public Sources sources() {
+    Map<Long, Mention> all = new TreeMap<>();
+    for (Mention.Type type : Mention.Type.values()) {
+      all.putAll(mentions(uniform, type));
+      all.putAll(mentions(clans, type));
+    }
+    return Sources.of(List.copyOf(all.values()));
+  }
+
   /** The fit of one type's weights to this sample. */
   Fit fit(Mention.Type type) {
     Map<Long, Mention> drawn = mentions(uniform, type);

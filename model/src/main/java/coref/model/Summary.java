@@ -4,6 +4,7 @@ import coref.model.factors.Circumstances;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
 import coref.model.factors.Slot;
+import coref.model.factors.SourceCounts;
 import coref.model.factors.Ties;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
@@ -12,6 +13,7 @@ import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -35,8 +37,11 @@ public final class Summary {
 
   private final Circumstances circumstances;
 
-  /** Those of the mentions' type; null before the first mention. */
+  /** Those of the mentions' type and commonest source; null before the first mention. */
   private Weights weights;
+
+  /** Null if the type has only one source. */
+  private SourceCounts sources;
 
   /** Null unless an analyst has decided on one of the mentions. */
   private Ties ties;
@@ -54,7 +59,8 @@ public final class Summary {
     this.circumstances = circumstances;
   }
 
-  static Summary of(Features features, Weights weights, CommonValues common) {
+  static Summary of(Features features, List<Weights> bySource, int source, CommonValues common) {
+    Weights weights = bySource.get(source);
     Value name =
         common.limit(
             TraitValues.of(Trait.NAME, features, weights),
@@ -64,6 +70,7 @@ public final class Summary {
     Summary summary =
         new Summary(
             weights, 1, FieldValues.of(features.fields(), weights.ambiguity(name), weights));
+    summary.sources = bySource.size() == 1 ? null : SourceCounts.of(bySource, source, name);
     for (Trait trait : Trait.ALL) {
       Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
       boolean ignored =
@@ -94,7 +101,7 @@ public final class Summary {
   /** The score by named factor. The terms add up to {@link #score}. */
   public Map<String, Long> terms() {
     Map<String, Long> terms = new LinkedHashMap<>();
-    terms.put("prior", prior(size));
+    terms.put("prior", prior(size, sources));
     for (Trait trait : Trait.ALL) {
       terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
     }
@@ -128,6 +135,7 @@ public final class Summary {
   public void add(Summary other) {
     if (size == 0) {
       weights = other.weights;
+      sources = null;
       Arrays.fill(slots, null);
     } else if (!sameType(other)) {
       throw new IllegalArgumentException("A person and a company cannot be one entity");
@@ -160,7 +168,13 @@ public final class Summary {
     if (other.size == 0 || !sameType(other) || (ties != null && other.ties != null)) {
       return gain(other);
     }
-    long gain = prior(size + other.size) - prior(size) - prior(other.size);
+    if (!isAlike(other)) {
+      return gain(other);
+    }
+    long gain =
+        prior(size + other.size, sourcesWith(other, 1))
+            - prior(size, sources)
+            - prior(other.size, other.sources);
     gain +=
         circumstances.scoreWith(other.circumstances, 1)
             - circumstances.score()
@@ -191,6 +205,11 @@ public final class Summary {
 
   private void change(Summary other, int sign) {
     size += sign * other.size;
+    sources = sourcesWith(other, sign);
+    if (sources != null) {
+      weights = sources.commonest();
+      Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
+    }
     circumstances.add(other.circumstances, sign);
     if (other.ties != null) {
       ties = ties == null ? new Ties() : ties;
@@ -201,14 +220,14 @@ public final class Summary {
         if (slots[t] == null) {
           slots[t] = new Slot(weights.noise().get(t));
         }
-        slots[t].add(other.slots[t], sign);
+        slots[t].add(has(t) ? other.slots[t] : other.slotUnder(weights, t), sign);
       }
     }
     addUpScore();
   }
 
   private void addUpScore() {
-    score = prior(size) + circumstances.score() + decided();
+    score = prior(size, sources) + circumstances.score() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -219,16 +238,19 @@ public final class Summary {
     if (mentions <= 1) {
       return 0;
     }
-    long sum = prior(mentions) + circumstances.scoreWith(other.circumstances, sign);
+    SourceCounts mixed = sourcesWith(other, sign);
+    Weights commonest = mixed == null ? weights : mixed.commonest();
+    long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
     sum +=
         ties == null || other.ties == null
             ? decided() + other.decided()
             : ties.scoreWith(other.ties, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
-        sum += other.has(t) ? slots[t].scoreWith(other.slots[t], sign) : slots[t].score();
+        Slot slot = mixed == null ? slots[t] : slotUnder(commonest, t);
+        sum += other.has(t) ? slot.scoreWith(other.slots[t], sign) : slot.score();
       } else if (other.has(t)) {
-        sum += other.slots[t].score();
+        sum += (mixed == null ? other.slots[t] : other.slotUnder(commonest, t)).score();
       }
     }
     return sum;
@@ -238,8 +260,25 @@ public final class Summary {
     return ties == null ? 0 : ties.score();
   }
 
-  private long prior(long mentions) {
-    return mentions <= 1 ? 0 : weights.prior(mentions);
+  private long prior(long mentions, SourceCounts of) {
+    return mentions <= 1 ? 0 : of == null ? weights.prior(mentions) : of.prior();
+  }
+
+  private SourceCounts sourcesWith(Summary other, int sign) {
+    if (sources == null || other.sources == null) {
+      return sources == null ? other.sources : sources;
+    }
+    return sources.with(other.sources, sign);
+  }
+
+  private Slot slotUnder(Weights source, int trait) {
+    return slots[trait].under(source.noise().get(trait));
+  }
+
+  /** Whether both have one commonest source. Their sum then has it too. */
+  @SuppressWarnings("ReferenceEquality") // A model has each of its weights once.
+  private boolean isAlike(Summary other) {
+    return sources == null || weights == other.weights;
   }
 
   private boolean has(int trait) {
@@ -283,7 +322,7 @@ public final class Summary {
 
   /**
    * The size; a bit for the type and one for each trait that is given and one for ties; the
-   * circumstances; the ties; the slots. Equal sets write equal bytes.
+   * circumstances; the sources; the ties; the slots. Equal sets write equal bytes.
    */
   public void writeTo(ByteWriter out) {
     writeTo(out, null);
@@ -299,7 +338,8 @@ public final class Summary {
 
   /** Reads what {@link #writePart} wrote. This must not have changed since it was read itself. */
   public Summary readPart(ByteReader in) {
-    return read(in, weights, weights, this);
+    List<Weights> bySource = sources == null ? List.of(weights) : sources.weights();
+    return read(in, bySource, bySource, this);
   }
 
   private void writeTo(ByteWriter out, Summary whole) {
@@ -314,6 +354,9 @@ public final class Summary {
     boolean tied = ties != null && !ties.isEmpty();
     circumstances.writeTo(
         out.varint(flags | (tied ? TIED : 0)), whole == null ? null : whole.circumstances);
+    if (sources != null) {
+      sources.writeTo(out);
+    }
     if (tied) {
       ties.writeTo(out);
     }
@@ -324,18 +367,20 @@ public final class Summary {
     }
   }
 
-  static Summary read(ByteReader in, Weights persons, Weights companies, Summary whole) {
+  static Summary read(
+      ByteReader in, List<Weights> persons, List<Weights> companies, Summary whole) {
     long size = in.varint();
     if (size == 0) {
       return new Summary();
     }
     int flags = in.count();
-    Weights weights = (flags & 1) == 1 ? persons : companies;
-    Summary summary =
-        new Summary(
-            weights,
-            size,
-            Circumstances.read(in, size, whole == null ? null : whole.circumstances));
+    List<Weights> bySource = (flags & 1) == 1 ? persons : companies;
+    Circumstances circumstances =
+        Circumstances.read(in, size, whole == null ? null : whole.circumstances);
+    SourceCounts sources = bySource.size() == 1 ? null : SourceCounts.read(in, size, bySource);
+    Weights weights = sources == null ? bySource.get(0) : sources.commonest();
+    Summary summary = new Summary(weights, size, circumstances);
+    summary.sources = sources;
     summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {

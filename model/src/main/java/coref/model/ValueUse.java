@@ -35,7 +35,7 @@ public record ValueUse(long value, long bearer, long expected) {
     if (model == null) {
       return uses;
     }
-    Weights weights = model.weights(mention.type());
+    Weights weights = model.weights(mention);
     String code =
         features.birthDate() == null && identified && weights.identifiersAreSteady()
             ? features.identifier()

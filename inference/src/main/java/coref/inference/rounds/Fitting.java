@@ -8,6 +8,8 @@ import coref.inference.sampler.Tactics;
 import coref.inference.stage.Workers;
 import coref.model.Model;
 import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.Sources;
 import coref.model.Summary;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +18,21 @@ import java.util.List;
 public final class Fitting {
   private Fitting() {}
 
-  static Sample survey(Workers workers) {
-    Sample sample = new Sample(1);
-    workers.run(new Survey()).notes().forEach(sample::merge);
+  /** A first sample shows the sources. Only if there are several is each of them sampled anew. */
+  static SampleBySource survey(Workers workers) {
+    List<Sample> pooled = survey(workers, Sources.ONE).samples();
+    Sources sources = pooled.get(0).sources();
+    return sources.count() == 1 ? new SampleBySource(sources, pooled) : survey(workers, sources);
+  }
+
+  private static SampleBySource survey(Workers workers, Sources sources) {
+    SampleBySource sample = new SampleBySource(sources, 1);
+    workers.run(new Survey(sources)).notes().forEach(sample::merge);
     return sample;
+  }
+
+  public static Model fit(SampleBySource sample) {
+    return Model.fit(sample, Fitting::partition);
   }
 
   public static Model fit(Sample sample) {

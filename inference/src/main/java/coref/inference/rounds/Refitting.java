@@ -8,7 +8,7 @@ import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Workers;
 import coref.model.CommonValues;
 import coref.model.Model;
-import coref.model.Sample;
+import coref.model.SampleBySource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -211,9 +211,9 @@ final class Refitting {
     return state.with(null);
   }
 
-  private static Sample survey(Workers workers, boolean loading) {
-    Sample sample = Fitting.survey(workers);
-    sample.extrapolate(loading ? AHEAD : 1);
+  private static SampleBySource survey(Workers workers, boolean loading) {
+    SampleBySource sample = Fitting.survey(workers);
+    sample.samples().forEach(own -> own.extrapolate(loading ? AHEAD : 1));
     return sample;
   }
 
@@ -237,7 +237,7 @@ final class Refitting {
   private boolean hasFitted(Workers workers, State state, Size size, long added) {
     if (fitting == null) {
       Model old = models.load(state.model.address());
-      Sample sample = Fitting.survey(workers);
+      SampleBySource sample = Fitting.survey(workers);
       surveyed = size;
       fitting = CompletableFuture.supplyAsync(() -> Trial.of(old, sample));
     }

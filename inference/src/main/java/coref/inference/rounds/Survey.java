@@ -5,13 +5,27 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.model.Sample;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import coref.model.SampleBySource;
+import coref.model.Sources;
 
-/** Hands the distributor this shard's share of a bounded sample, to fit a model on. */
-record Survey() implements Stage {
+/** Hands the distributor this shard's share of a bounded sample of each source. */
+final class Survey implements Stage {
+  private static final long serialVersionUID = 1;
+
+  private final byte[] sources;
+
+  Survey(Sources sources) {
+    ByteWriter out = new ByteWriter();
+    sources.writeTo(out);
+    this.sources = out.toBytes();
+  }
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    Sample sample = new Sample(shard.sharding().shards());
+    SampleBySource sample =
+        new SampleBySource(Sources.read(new ByteReader(sources)), shard.sharding().shards());
     shard.scan(
         Tables.MENTIONS,
         (handle, row) -> {

@@ -2,7 +2,7 @@ package coref.inference.rounds;
 
 import coref.model.Mention;
 import coref.model.Model;
-import coref.model.Sample;
+import coref.model.SampleBySource;
 import coref.model.Summary;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,18 +16,19 @@ import java.util.Map;
  * both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements would not
  * do: any two fits differ on the cases that are too close to call, and those add no regret.
  *
- * @param regret in nats for each mention, of the type that has more
+ * @param regret in nats for each mention, of the type and source that have the most
  */
 public record Trial(Model model, double regret) {
   /** Twice that of a load's first model, if the load is all alike (journal/loading-a-base.md). */
   private static final double BEARABLE = 0.03;
 
-  public static Trial of(Model old, Sample sample) {
+  public static Trial of(Model old, SampleBySource sample) {
     Model model = Fitting.fit(sample).with(old.commonValues());
     return new Trial(
         model,
-        Arrays.stream(Mention.Type.values())
-            .mapToDouble(type -> regret(old, model, sample.clans(type)))
+        sample.samples().stream()
+            .flatMap(own -> Arrays.stream(Mention.Type.values()).map(own::clans))
+            .mapToDouble(mentions -> regret(old, model, mentions))
             .max()
             .orElseThrow());
   }

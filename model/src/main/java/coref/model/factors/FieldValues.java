@@ -147,9 +147,9 @@ public final class FieldValues {
   private void addTo(LongArrayList entries, double independent, double crowdedBelow) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
-    miss = Value.units(miss) >= LIGHTEST ? miss : 0;
+    miss = Value.units(miss) >= LIGHTEST && learned.token() > 0 ? miss : 0;
     if (miss > 0) {
-      entries.add((long) learned.number() << 32 | Value.units(miss));
+      entries.add((long) learned.token() << 32 | Value.units(miss));
     }
     double perNat = (independent * worth + miss) / sum;
     for (int t = 0; t < tokens.length; t++) {

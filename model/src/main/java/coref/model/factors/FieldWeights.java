@@ -8,6 +8,7 @@ import coref.model.features.Field;
  * What was learned about one key. Weights are in nats.
  *
  * @param number from 1, or 0 for a key that the fit did not see
+ * @param token stands for the key in a {@link Bag}: alike for all sources, or 0 for none
  * @param unlisted the rarity of a word or a part that is too rare to be listed
  * @param unlistedWhole the same of a {@linkplain Field#isWhole whole value}
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
@@ -18,6 +19,7 @@ import coref.model.features.Field;
  */
 public record FieldWeights(
     int number,
+    int token,
     double unlisted,
     double unlistedWhole,
     double hit,
@@ -33,17 +35,22 @@ public record FieldWeights(
     return other.number < given.length ? given[other.number] : Double.MAX_VALUE;
   }
 
+  FieldWeights withToken(int shared) {
+    return new FieldWeights(number, shared, unlisted, unlistedWhole, hit, miss, trust, given);
+  }
+
   void writeTo(ByteWriter out) {
-    out.varint(number).varint(given.length);
+    out.varint(number).varint(token).varint(given.length);
     write(out, unlisted, unlistedWhole, hit, miss, trust);
     write(out, given);
   }
 
   static FieldWeights read(ByteReader in) {
     int number = in.count();
+    int token = in.count();
     double[] given = new double[in.items()];
     FieldWeights weights =
-        new FieldWeights(number, next(in), next(in), next(in), next(in), next(in), given);
+        new FieldWeights(number, token, next(in), next(in), next(in), next(in), next(in), given);
     for (int i = 0; i < given.length; i++) {
       given[i] = next(in);
     }

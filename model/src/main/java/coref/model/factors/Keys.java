@@ -48,7 +48,7 @@ public record Keys(
   /** The first of these that the mention has: month of birth, identifier, heaviest value. */
   public long furtherKey() {
     if (birthDate != null || identifier != null) {
-      return birthDate != null ? Hashes.of(0, birthDate.month()) : identifier.fingerprint;
+      return birthDate != null ? Hashes.of(0, birthDate.month()) : identifier.code();
     }
     int[] tokens = circumstances.heaviest(1);
     return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
@@ -67,13 +67,13 @@ public record Keys(
       keys.add(named.clanKey);
     }
     if (identifier != null) {
-      keys.add(Kind.IDENTIFIER.key(identifier.fingerprint, 0, weights));
+      keys.add(Kind.IDENTIFIER.key(identifier.code(), 0, weights));
     }
     if (birthDate != null) {
       long with = isRare(birthDate.nats(), weights) ? 0 : named.other;
       keys.add(
           Kind.DATE.key(birthDate.month(), named.crowded ? named.clanKey : named.clan, weights));
-      keys.add(Kind.DATE.key(birthDate.fingerprint, with, weights));
+      keys.add(Kind.DATE.key(birthDate.code(), with, weights));
     }
     int first = named.crowded ? tokens.length : Math.min(TOKENS, tokens.length);
     for (int t = 0; t < first; t++) {

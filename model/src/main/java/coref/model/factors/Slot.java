@@ -135,6 +135,21 @@ public final class Slot {
     }
   }
 
+  /** The same values at another source's costs. Unless those are this slot's, it is a copy. */
+  @SuppressWarnings("ReferenceEquality") // A model has each of its costs once.
+  public Slot under(Noise costs) {
+    if (costs == noise) {
+      return this;
+    }
+    Slot copy = new Slot(costs);
+    for (int i = 0; i < distinct() && !isEmpty(); i++) {
+      Slot one = new Slot(costs);
+      one.agree(value(i), count(i));
+      copy.add(one, 1);
+    }
+    return copy;
+  }
+
   private boolean isUnanimousWith(Slot other) {
     return ballot == null && other.ballot == null && leader.equals(other.leader);
   }

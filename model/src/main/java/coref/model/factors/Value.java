@@ -77,6 +77,11 @@ public final class Value implements Comparable<Value> {
     return keys;
   }
 
+  /** Of a date or an identifier: a hash that is the same whatever weight its source gives it. */
+  long code() {
+    return Hashes.of(wording().first());
+  }
+
   /** Of a date: a number for its year and month. */
   long month() {
     return Wording.firstDigits(packed);

@@ -68,7 +68,18 @@ public record Weights(
     FieldWeights field = fields.get(key);
     return field != null
         ? field
-        : new FieldWeights(0, unique() / 2, unique() / 2, 1, 0, 1, new double[0]);
+        : new FieldWeights(0, 0, unique() / 2, unique() / 2, 1, 0, 1, new double[0]);
+  }
+
+  /** Gives each key one token in all these sources, for as long as the tokens last. */
+  public static void numberFieldsAlike(List<Weights> sources) {
+    Map<String, Integer> tokens = new HashMap<>();
+    for (Weights source : sources) {
+      for (String key : new TreeMap<>(source.fields).keySet()) {
+        int token = tokens.computeIfAbsent(key, absent -> tokens.size() + 1);
+        source.fields.put(key, source.fields.get(key).withToken(Token.isField(token) ? token : 0));
+      }
+    }
   }
 
   public void writeTo(ByteWriter out) {

@@ -66,6 +66,7 @@ final class FieldFit {
     }
     return new FieldWeights(
         number,
+        number,
         census.unlisted().get(key).part(),
         census.unlisted().get(key).whole(),
         -StrictMath.log(steady),

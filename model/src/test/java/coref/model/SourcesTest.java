@@ -1,0 +1,118 @@
+package coref.model;
+
+import static coref.model.Register.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SourcesTest {
+  private static final List<Mention> REGISTER = new Register(1).households(400);
+  private static final List<Mention> AUTHORS = authors();
+  private static final Model MIXED =
+      fit(Stream.concat(REGISTER.stream(), AUTHORS.stream()).toList());
+
+  /** Few of the corpus's mentions, and each has one of three journals. */
+  private static List<Mention> authors() {
+    Register register = new Register(2);
+    List<Mention> authors = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      String name = register.word() + " " + register.word();
+      for (int paper = 0; paper < 3; paper++) {
+        authors.add(person(name, "journal", "Acta" + i % 3, "paper", register.word()));
+      }
+    }
+    return authors;
+  }
+
+  private static Model fit(List<Mention> mentions) {
+    Sources sources = Register.sample(mentions).sources();
+    SampleBySource sample = new SampleBySource(sources, 1);
+    mentions.forEach(mention -> sample.samples().get(sources.of(mention)).offer(mention));
+    return Model.fromBytes(Model.fit(sample, Register::partition).toBytes());
+  }
+
+  private static byte[] bytes(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  @Test
+  void eachSourceScoresAsItWouldAlone() {
+    for (List<Mention> source : List.of(AUTHORS, REGISTER)) {
+      Model alone = Register.fit(source);
+      for (List<Mention> entity : List.of(source.subList(0, 2), source.subList(1, 7))) {
+        assertThat(Register.sum(MIXED, entity).terms())
+            .isEqualTo(Register.sum(alone, entity).terms());
+      }
+    }
+  }
+
+  @Test
+  void twoListsOfTheSamePeopleAreOneSource() {
+    List<Mention> both = new ArrayList<>(REGISTER);
+    for (Mention mention : REGISTER) {
+      Map<String, String> attrs = new HashMap<>();
+      mention.attrs().forEach((key, value) -> attrs.put("other_" + key, value));
+      both.add(new Mention("2" + mention.id(), null, mention.type(), mention.name(), attrs, null));
+    }
+    assertThat(Register.sample(both).sources().count()).isOne();
+  }
+
+  @Test
+  void anEntityIsFoundAndJoinedAcrossSources() {
+    Summary filed =
+        MIXED.summarize(
+            person(
+                "Zanele Vexley", "address", "1 Mill Lane", "city", "Ely", "postcode", "P123456"));
+    Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "Acta1", "paper", "Bees"));
+    assertThat(filed.keys()).containsAnyOf(author.keys());
+    assertThat(filed.gain(author)).isPositive().isEqualTo(author.gain(filed));
+  }
+
+  @Test
+  void anEntityOfSeveralSourcesScoresExactlyWhicheverHasTheMajority() {
+    Register register = new Register(Register.seed());
+    List<Mention> outside = new ArrayList<>(REGISTER.subList(0, 8));
+    outside.addAll(AUTHORS.subList(0, 5));
+    for (Mention filed : REGISTER.subList(0, 3)) {
+      outside.add(person(filed.name(), "journal", "Acta1", "paper", register.word()));
+    }
+    List<Mention> inside = new ArrayList<>();
+    Summary entity = MIXED.empty();
+    for (int step = 0; step < 500; step++) {
+      boolean adding = inside.isEmpty() || (!outside.isEmpty() && register.random.nextBoolean());
+      List<Mention> from = adding ? outside : inside;
+      Collections.shuffle(from, register.random);
+      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + step % 4));
+      Summary part = Register.sum(MIXED, moving);
+      (adding ? inside : outside).addAll(moving);
+      moving.clear();
+      long expected = entity.score();
+      if (adding) {
+        expected += part.score() + entity.gain(part);
+        entity.add(part);
+      } else {
+        expected -= part.score() + entity.hold(part);
+        entity.remove(part);
+      }
+      Summary anew = Register.sum(MIXED, inside);
+      assertThat(entity.score()).isEqualTo(expected).isEqualTo(anew.score());
+      assertThat(bytes(entity)).isEqualTo(bytes(anew));
+      entity = step % 3 == 0 ? MIXED.read(new ByteReader(bytes(entity))) : entity;
+    }
+  }
+
+  @Test
+  void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
+    Model before = fit(REGISTER);
+    assertThat(REGISTER).allMatch(before::isFamiliar).allMatch(MIXED::isFamiliar);
+    assertThat(AUTHORS).noneMatch(before::isFamiliar).allMatch(MIXED::isFamiliar);
+  }
+}
