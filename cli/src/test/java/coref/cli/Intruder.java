@@ -8,11 +8,17 @@ import coref.cluster.node.Port;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -41,7 +47,9 @@ record Intruder(InetSocketAddress address) {
           case VOTER_QUORUM -> this::poseAsAFollower;
           case VOTER_ELECTION -> this::joinAnElection;
           case BOOKIE -> this::readAnEntry;
-          case SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS -> this::callSpark;
+          case SPARK_MASTER, SPARK_WORKER, SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS ->
+              this::callSpark;
+          case MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> this::browseSpark;
           case SUPERVISOR, VOTER_STATUS -> this::askForStatus;
         };
     attack.execute();
@@ -115,28 +123,83 @@ record Intruder(InetSocketAddress address) {
     }
   }
 
-  private void callSpark() throws IOException {
-    int rpcRequest = 3;
-    try (Socket socket =
-        send(out -> sparkFrame(out, rpcRequest, new byte[Long.BYTES + Integer.BYTES]))) {
-      DataInputStream in = new DataInputStream(socket.getInputStream());
-      assertThat(text(in.readNBytes((int) in.readLong() - Long.BYTES))).contains("doAuthChallenge");
+  /** Whoever deserializes it has run a stranger's code. */
+  private record Payload(String file) implements Serializable {
+    private Object readResolve() {
+      return new File(file).delete();
     }
+  }
+
+  /** Spark answers a stranger, but only ever with a failure. */
+  private void callSpark() throws IOException {
     int chunkRequest = 0;
-    assertThat(
-            untilHungUp(out -> sparkFrame(out, chunkRequest, new byte[Long.BYTES + Integer.BYTES])))
-        .isEmpty();
+    int chunkFailure = 2;
+    int rpcRequest = 3;
+    int rpcFailure = 5;
     int streamRequest = 6;
-    assertThat(
-            untilHungUp(
-                out -> sparkFrame(out, streamRequest, new byte[] {0, 0, 0, 3, '1', '_', '0'})))
-        .isEmpty();
-    Request endlessFrame =
+    int streamFailure = 8;
+    int oneWayMessage = 9;
+    Path canary = Files.createTempFile("canary", null);
+    ByteArrayOutputStream message = new ByteArrayOutputStream();
+    DataOutputStream header = new DataOutputStream(message);
+    header.write(new byte[2]);
+    header.writeUTF("endpoint-verifier");
+    try (ObjectOutputStream objects = new ObjectOutputStream(message)) {
+      objects.writeObject(new Payload(canary.toString()));
+    }
+    byte[] body = sized(message.toByteArray());
+    byte[] call = ByteBuffer.allocate(Long.BYTES + body.length).putLong(1).put(body).array();
+
+    Request tellAndThenAsk =
         out -> {
-          out.writeLong(1 << 30);
-          out.write(new byte[16 << 10]);
+          sparkFrame(out, oneWayMessage, body);
+          sparkFrame(out, rpcRequest, call);
         };
-    assertThat(untilHungUp(endlessFrame)).isEmpty();
+    String refusal = sparkReply(tellAndThenAsk, rpcFailure);
+    assertThat(Files.deleteIfExists(canary)).as("nothing was deserialized").isTrue();
+    assertThat(refusal).containsPattern("(?i)auth|challenge");
+
+    sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
+    for (String name : List.of("1_0", "/jars/x", "/files/../../secret", "/classes/../node.json")) {
+      sparkReply(
+          out -> sparkFrame(out, streamRequest, sized(name.getBytes(ISO_8859_1))), streamFailure);
+    }
+  }
+
+  private String sparkReply(Request request, int expectedType) throws IOException {
+    try (Socket socket = send(request)) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      byte[] reply = in.readNBytes((int) in.readLong() - Long.BYTES);
+      assertThat((int) reply[0]).as(text(reply)).isEqualTo(expectedType);
+      return text(reply);
+    }
+  }
+
+  private static byte[] sized(byte[] bytes) {
+    return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+        .putInt(bytes.length)
+        .put(bytes)
+        .array();
+  }
+
+  private void browseSpark() throws IOException {
+    for (String line :
+        List.of(
+            "GET /",
+            "GET /json/",
+            "GET /environment/",
+            "GET /logPage/?self&logType=out",
+            "GET /metrics/json/",
+            "GET /api/v1/applications",
+            "GET /static/webui.css",
+            "POST /app/kill/",
+            "POST /v1/submissions/create")) {
+      String request =
+          "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Basic %s\r\nConnection: close\r\n\r\n";
+      assertThat(text(untilHungUp(out -> out.writeBytes(request.formatted(line, GUESS)))))
+          .as(line)
+          .startsWith("HTTP/1.1 401");
+    }
   }
 
   private static void sparkFrame(DataOutputStream out, int type, byte[] message)

@@ -18,11 +18,12 @@ import coref.model.factors.Ties;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +82,7 @@ class MainJobTest {
         "--out",
         dir.resolve("corpus"));
     corpus = CorpusFolder.read(dir.resolve("corpus"));
-    cluster.up("--nodes", 5, "--shards", 10);
+    cluster.up("--nodes", 5, "--shards", 10, "--set", "spark.ui.enabled=true");
   }
 
   @AfterAll
@@ -119,7 +120,7 @@ class MainJobTest {
       Stream.of(Port.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
     Set<Port> attacked = EnumSet.noneOf(Port.class);
-    for (InetSocketAddress address : socketsOnceGuarded()) {
+    for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
       assertThat(known).containsKey(address);
       new Intruder(address).attack(known.get(address));
@@ -128,25 +129,17 @@ class MainJobTest {
     assertThat(attacked).containsExactly(Port.values());
   }
 
-  /**
-   * A candidate becomes the standby at a time of its own. While its Spark starts, a port asks for
-   * the secret but does not yet hang up on strangers.
-   */
-  private static Collection<InetSocketAddress> socketsOnceGuarded() throws Exception {
-    while (true) {
-      List<InetSocketAddress> unready = new ArrayList<>();
-      for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
-        Path log = node.path("logs").resolve("distributor.log");
-        if (!Files.exists(log) || !Files.readString(log).contains("Ready to lead")) {
-          unready.add(node.address().socket(Port.SPARK_DRIVER));
-        }
-      }
-      Collection<InetSocketAddress> sockets = ListeningSockets.of(cluster.processes());
-      if (Collections.disjoint(sockets, unready)) {
-        return sockets;
-      }
-      Thread.sleep(200);
-    }
+  @Test
+  @Order(2)
+  void sparksPagesOpenWithTheAdminToken() throws Exception {
+    NodeConfig node = new LocalCluster(dir.resolve("cluster")).nodes().get(0);
+    URLConnection page =
+        URI.create("http://" + node.address().hostAndPort(Port.MASTER_PAGES))
+            .toURL()
+            .openConnection();
+    byte[] login = ("coref:" + cluster.token()).getBytes(ISO_8859_1);
+    page.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
+    assertThat(page.getInputStream()).asString(ISO_8859_1).contains("Spark Master at");
   }
 
   @Test
@@ -178,7 +171,11 @@ class MainJobTest {
     Path file = dir.resolve("cluster/secret");
     Secret secret = Secret.read(file);
     String[] secrets = {
-      Files.readString(file).strip(), cluster.token(), secret.derive("spark"), secret.derive("sasl")
+      Files.readString(file).strip(),
+      cluster.token(),
+      secret.derive("spark"),
+      secret.derive("spark/pages"),
+      secret.derive("sasl")
     };
     for (ProcessHandle process : cluster.processes()) {
       assertThat(process.info().commandLine().orElse("")).doesNotContain(secrets);

@@ -8,6 +8,7 @@ import coref.inference.stage.Workers;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.spark.HashPartitioner;
@@ -96,12 +97,13 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   /** Only an action starts a map stage, so this one counts a partition that is always empty. */
   private void materialize(String name, JavaRDD<byte[]> output) {
     int empty = layout.emptyPartition();
-    failures.clear();
+    spark.setInterruptOnCancel(true);
     spark.setJobDescription(name);
     Future<Long> job = select(output, new ShuffleLayout.Range(empty, empty + 1)).countAsync();
+    failures.watch(job);
     try {
       job.get();
-    } catch (ExecutionException e) {
+    } catch (ExecutionException | CancellationException e) {
       throw failures.explain(name, e);
     } catch (InterruptedException e) {
       job.cancel(true);

@@ -1,5 +1,8 @@
 package coref.spark;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.ExecutorLostFailure;
@@ -15,28 +18,44 @@ final class TaskFailures extends SparkListener {
   private static final Pattern OUT_OF_MEMORY =
       Pattern.compile("OutOfMemoryError|OOMKilled|(?:code|status):? (?:52|3)\\b");
 
+  /** Spark would go on, and each death has it recompute all that the executor held. */
+  private static final int MAX_EXECUTORS_OUT_OF_MEMORY = 2;
+
+  private final Set<String> executorsOutOfMemory = new HashSet<>();
+  private Future<?> job;
   private String reason;
+
+  /** Forgets earlier failures, and cancels this job if it keeps running out of memory. */
+  synchronized void watch(Future<?> job) {
+    this.job = job;
+    reason = null;
+    executorsOutOfMemory.clear();
+  }
 
   @Override
   public void onTaskEnd(SparkListenerTaskEnd end) {
+    String executor = end.taskInfo().executorId();
     if (end.reason() instanceof ExceptionFailure failure) {
       record(
+          executor,
           failure.exception().isDefined()
               ? rootCause(failure.exception().get()).toString()
               : failure.className() + ": " + failure.description());
     } else if (end.reason() instanceof ExecutorLostFailure lost) {
-      record(lost.toErrorString());
+      record(executor, lost.toErrorString());
     }
   }
 
-  private synchronized void record(String latest) {
-    if (reason == null || !isOutOfMemory(reason)) {
+  private synchronized void record(String executor, String latest) {
+    if (executorsOutOfMemory.isEmpty()) {
       reason = latest;
     }
-  }
-
-  synchronized void clear() {
-    reason = null;
+    if (isOutOfMemory(latest)
+        && executorsOutOfMemory.add(executor)
+        && executorsOutOfMemory.size() == MAX_EXECUTORS_OUT_OF_MEMORY
+        && job != null) {
+      job.cancel(true);
+    }
   }
 
   /** Events arrive on a thread of their own, so there may be no reason yet but Spark's. */

@@ -2,6 +2,8 @@ package coref.cluster.distributor;
 
 import coref.cluster.node.Child;
 import coref.cluster.node.NodeConfig;
+import coref.cluster.spark.SparkDaemons;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -38,14 +40,19 @@ public final class DistributorChildren {
             "-XX:InlineSmallCode=1000");
     // Otherwise Spark searches the network interfaces for an address of its own.
     Map<String, String> environment = Map.of("SPARK_LOCAL_IP", node.address().host());
-    return List.of(
-        new Child(
-            "executor",
-            ExecutorMain.class,
-            executorMb,
-            executorOptions,
-            environment,
-            members -> true),
+    List<Child> children =
+        new ArrayList<>(
+            !Driver.usesShifts(node)
+                ? SparkDaemons.of(node)
+                : List.of(
+                    new Child(
+                        "executor",
+                        ExecutorMain.class,
+                        executorMb,
+                        executorOptions,
+                        environment,
+                        members -> true)));
+    children.add(
         new Child(
             "distributor",
             candidateMain,
@@ -53,5 +60,6 @@ public final class DistributorChildren {
             List.of("-Xmn48m", GIVE_BACK_AT_ONCE, KEEP_LITTLE_FREE),
             environment,
             members -> members.voters().contains(node.address())));
+    return children;
   }
 }

@@ -3,7 +3,7 @@ package coref.cluster.distributor;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Destinations;
 import coref.cluster.placement.Placements;
-import coref.cluster.spark.SparkExecutor;
+import coref.cluster.shifts.SparkExecutor;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;

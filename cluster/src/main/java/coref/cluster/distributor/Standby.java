@@ -3,7 +3,7 @@ package coref.cluster.distributor;
 import coref.cluster.node.Niceness;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.ShardServers;
-import coref.cluster.spark.SparkDriver;
+import coref.cluster.shifts.SparkDriver;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.Membership;
 import java.io.IOException;
@@ -19,6 +19,10 @@ record Standby(
     Niceness.DISTRIBUTOR.applyToCompiler();
     ClusterStorage storage = ClusterStorage.open(node, curator);
     Membership members = new Membership(curator);
-    return new Standby(new SparkDriver(node), storage, members, servers.connect(members));
+    return new Standby(
+        Driver.usesShifts(node) ? new SparkDriver(node) : null,
+        storage,
+        members,
+        servers.connect(members));
   }
 }

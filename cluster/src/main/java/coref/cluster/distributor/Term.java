@@ -39,7 +39,7 @@ final class Term {
 
   private final NodeConfig node;
   private final Placer placer;
-  private final SparkDriver driver;
+  private final Driver driver;
   private final EpochLoop epochs;
   private final Notices notices;
   private long healthyAt = System.nanoTime();
@@ -49,10 +49,12 @@ final class Term {
   Term(NodeConfig node, CuratorFramework curator, String leaderZnode, Standby standby)
       throws IOException {
     this.node = node;
-    this.driver = standby.driver();
-    // First of all, so that the executors join while the rest is set up.
+    // First of all, so that the executors start while the rest is set up.
+    this.driver = Driver.usesShifts(node) ? standby.driver() : new SparkDriver(node);
     notices = new Notices(curator, leaderZnode);
-    notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
+    if (Driver.usesShifts(node)) {
+      notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
+    }
     Membership members = standby.members();
     Storage storage = standby.storage().ledBy(leaderZnode);
     placer =
@@ -137,12 +139,13 @@ final class Term {
 
   private DistributorStatus status() {
     EpochLoop.Status loop = epochs.status();
+    String problem = driver.problem();
     return new DistributorStatus(
         node.id(),
         driver.executors(),
         driver.slow(),
         loop.backlog(),
         driver.stage(),
-        loop.lastError());
+        problem == null ? loop.lastError() : problem);
   }
 }

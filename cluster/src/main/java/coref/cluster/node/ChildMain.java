@@ -4,23 +4,29 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.List;
 
 /** Runs a {@link Child}'s main class, until the supervisor is gone. */
-final class ChildMain {
+public final class ChildMain {
   private ChildMain() {}
 
   /** The arguments are the main class and the node's folder. */
-  public static void main(String[] args) throws ReflectiveOperationException {
+  public static void main(String[] args) {
     Thread watchdog = new Thread(ChildMain::haltWithSupervisor, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();
-    Method main = Class.forName(args[0]).getMethod("main", String[].class);
-    main.setAccessible(true);
+    run(args[0], List.of(args[1]));
+  }
+
+  /** Runs a class by its name, as the {@code java} command does. */
+  public static void run(String mainClass, List<String> arguments) {
     try {
-      main.invoke(null, (Object) new String[] {args[1]});
-    } catch (InvocationTargetException e) {
+      Method main = Class.forName(mainClass).getMethod("main", String[].class);
+      main.setAccessible(true);
+      main.invoke(null, (Object) arguments.toArray(String[]::new));
+    } catch (ReflectiveOperationException e) {
       // Threads that it started would otherwise keep a broken child alive.
-      e.getCause().printStackTrace();
+      (e instanceof InvocationTargetException ? e.getCause() : e).printStackTrace();
       Runtime.getRuntime().halt(1);
     }
   }

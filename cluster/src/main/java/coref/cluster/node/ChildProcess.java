@@ -82,8 +82,7 @@ final class ChildProcess {
     command.add("-Xms16m");
     command.add("-Xmx" + child.heapMb() + "m");
     command.addAll(child.jvmOptions());
-    node.setting(name() + "-java-options")
-        .ifPresent(options -> command.addAll(List.of(options.strip().split("\\s+", -1))));
+    command.addAll(Jvm.optionsOfOperator(node, name()));
     command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
     ProcessBuilder builder =
         new ProcessBuilder(command)

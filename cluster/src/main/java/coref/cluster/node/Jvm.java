@@ -10,12 +10,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How the JVMs of a node are started. Several of them share a core, so each must be frugal. */
 public final class Jvm {
   /** For a JVM that mostly moves bytes: the optimizing compiler would cost more than it saves. */
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  /** Loading a base or fitting a model fills a heap. Then the shards' pages need the memory. */
+  public static final List<String> SHRINK_HEAP_AT_ONCE =
+      List.of("-XX:-ShrinkHeapInSteps", "-XX:MaxHeapFreeRatio=55");
 
   /** The system property that says how much of the log is echoed to standard error. */
   static final String ECHO_LEVEL = "coref.log.echo";
@@ -57,8 +63,33 @@ public final class Jvm {
     return options;
   }
 
-  static Path scratch(NodeConfig node, String name) {
+  /** Those of the setting {@code NAME-java-options}. They come last. */
+  public static List<String> optionsOfOperator(NodeConfig node, String name) {
+    return node.setting(name + "-java-options")
+        .map(options -> List.of(options.strip().split("\\s+", -1)))
+        .orElse(List.of());
+  }
+
+  /** The JVM's temporary folder. */
+  public static Path scratch(NodeConfig node, String name) {
     return node.path("tmp").resolve(name);
+  }
+
+  /** The Spark worker's work folder. Each executor runs in a folder below it. */
+  public static Path executorsFolder(NodeConfig node) {
+    return node.path("spark").resolve("work");
+  }
+
+  /** Spark writes an executor's command line, so it is known by its working directory (Linux). */
+  public static boolean isExecutorOf(ProcessHandle process, NodeConfig node) {
+    try {
+      Path folder = Path.of(node.dir()).relativize(executorsFolder(node));
+      return process.info().command().orElse("").endsWith("/java")
+          && Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd"))
+              .startsWith(Path.of(node.dir()).toRealPath().resolve(folder));
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Gives this JVM a bounded log, echoed to standard error. Call it before anything logs. */
@@ -95,17 +126,25 @@ public final class Jvm {
 
   /** This JVM's class path, valid in any working directory. */
   public static String classPath() {
-    List<Path> entries =
-        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(entry -> Path.of(entry).toAbsolutePath())
-            .toList();
+    List<Path> entries = classPathEntries().toList();
     Path folder = entries.get(0).getParent();
     boolean oneFolderOfJars =
         entries.size() > 1
             && entries.stream()
                 .allMatch(jar -> folder.equals(jar.getParent()) && jar.toString().endsWith(".jar"));
-    return oneFolderOfJars
-        ? folder + File.separator + "*"
-        : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    return oneFolderOfJars ? folder + File.separator + "*" : classPathWithout(entry -> false);
+  }
+
+  /** The same, entry by entry, without some. */
+  public static String classPathWithout(Predicate<Path> unwanted) {
+    return classPathEntries()
+        .filter(unwanted.negate())
+        .map(Path::toString)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static Stream<Path> classPathEntries() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath());
   }
 }

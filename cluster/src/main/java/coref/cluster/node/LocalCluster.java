@@ -202,7 +202,11 @@ public final class LocalCluster {
   public List<ProcessHandle> processes(NodeConfig node) {
     String config = configFile(node.id()).toString();
     return ProcessHandle.allProcesses()
-        .filter(it -> Jvm.runsWith(it, config) || Jvm.runsWith(it, node.dir()))
+        .filter(
+            it ->
+                Jvm.runsWith(it, config)
+                    || Jvm.runsWith(it, node.dir())
+                    || Jvm.isExecutorOf(it, node))
         .toList();
   }
 

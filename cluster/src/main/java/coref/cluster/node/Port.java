@@ -12,7 +12,12 @@ public enum Port {
   DRIVER_BLOCKS,
   EXECUTOR_BLOCKS,
   SUPERVISOR,
-  VOTER_STATUS;
+  VOTER_STATUS,
+  SPARK_MASTER,
+  MASTER_PAGES,
+  SPARK_WORKER,
+  WORKER_PAGES,
+  DRIVER_PAGES;
 
   /** How many consecutive ports a node reserves. */
   public static final int BLOCK = 16;

@@ -1,102 +1,250 @@
 package coref.cluster.spark;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.spark.CompletedStage;
+import coref.spark.SparkWorkers;
+import coref.spark.StageFailedException;
+import coref.store.EpochReport.StageReport;
 import coref.store.Manifest;
 import coref.store.epoch.EpochWorkers;
 import java.io.IOException;
-import java.security.SecureRandom;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
-import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Spark's driver and the executors that have joined it. A JVM has at most one. */
-public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
-  private final SparkContext spark;
-  private final Crew crew;
-  private final Shifts shifts;
-  private final Routes.Hops hops;
+/** The distributor's Spark application, with an executor on each node. A JVM has at most one. */
+public final class SparkDriver implements coref.cluster.distributor.Driver, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SparkDriver.class);
 
-  /** Rises with each attempt at an epoch. No two drivers are likely to use the same. */
-  private int shuffle = new SecureRandom().nextInt(Integer.MAX_VALUE / 2);
+  private static final Duration POLL = Duration.ofMillis(100);
 
-  private List<Courier.Errand> sweep = List.of();
+  /** Executors that were started together are ready within about this time of each other. */
+  private static final Duration JOINING = Duration.ofSeconds(3);
+
+  /** Without executors for this long, the fault may be this node's: let another lead. */
+  private static final Duration NO_EXECUTORS_TIMEOUT = Duration.ofSeconds(40);
+
+  private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
+
+  private final NodeConfig node;
+  private final SparkConf conf = new SparkConf();
+  private final ExecutorRegistry executors = new ExecutorRegistry();
+  private final SlowNodes slowNodes = new SlowNodes();
+  private final Thread starter = new Thread(this::start, "spark-start");
+  private long attempts;
   private volatile Supplier<Placement> placement = () -> Placement.NONE;
-  private volatile SparkWorkers workers;
+  private volatile JavaSparkContext spark;
+  private volatile String startProblem;
+  private volatile String stage;
+  private volatile boolean stageFailed;
 
-  /** Listens for executors from here on. */
+  /**
+   * Call it once elected, since the application takes the cluster's cores. It returns at once: the
+   * distributor has to place shards even while there is no master.
+   */
   public SparkDriver(NodeConfig node) throws IOException {
-    SparkSettings.applyToDriver(node);
-    spark = new SparkContext(new SparkConf());
-    Doorkeeper.guard(spark.env().rpcEnv());
-    Doorkeeper.guard(spark.env().blockManager().blockTransferService());
-    InlineBroadcasts.install(spark.env().broadcastManager());
-    // It keeps the history for a web page that is turned off.
-    spark.removeSparkListener(spark.statusStore().listener().get());
-    Duration patience = Duration.ofMillis(spark.conf().getTimeAsMs("spark.coref.executorWait"));
-    crew = new Crew(() -> placement.get(), patience, System::nanoTime);
-    shifts = new Shifts(spark, crew);
-    shifts.start();
-    hops =
-        new Routes.Hops(
-            Integer.parseInt(spark.conf().get("spark.coref.twoHopsAbove")),
-            spark.conf().getSizeAsBytes("spark.coref.straightBytes"));
+    this.node = node;
+    SparkSettings.forDriver(node).forEach(conf::set);
+    NodePlugin.reportTo(executors);
+    starter.setDaemon(true);
+    starter.start();
+  }
+
+  private void start() {
+    try {
+      JavaSparkContext started = new JavaSparkContext(conf.setMaster(awaitMaster()));
+      LOG.info("Registered with Spark as {}", started.sc().applicationId());
+      spark = started;
+    } catch (Exception e) {
+      LOG.error("Spark did not start", e);
+    }
+  }
+
+  /**
+   * A paused driver keeps its executors for as long as its application stands, so that is ended.
+   */
+  private String awaitMaster() throws InterruptedException {
+    while (true) {
+      try {
+        Masters.Active master = Masters.of(node).active();
+        if (SparkSettings.externalMaster(node).isPresent()) {
+          checkVersion(master);
+        }
+        master.kill(conf.get("spark.app.name"));
+        startProblem = null;
+        return master.masters().url();
+      } catch (IOException e) {
+        if (!e.getMessage().equals(startProblem)) {
+          LOG.warn("Waiting. {}", e.getMessage());
+        }
+        startProblem = e.getMessage();
+        MILLISECONDS.sleep(5 * POLL.toMillis());
+      }
+    }
+  }
+
+  /** Spark's processes exchange serialized objects, which change from one release to the next. */
+  private static void checkVersion(Masters.Active master) throws IOException {
+    String ours = org.apache.spark.package$.MODULE$.SPARK_VERSION();
+    String release = ours.substring(0, ours.lastIndexOf('.') + 1);
+    String theirs = master.version().orElse(ours);
+    if (!theirs.startsWith(release)) {
+      throw new IOException(
+          "The master at %s runs Spark %s, and the service needs %sx. Run that version, or remove the setting %s so that the nodes start their own."
+              .formatted(master.page(), theirs, release, SparkSettings.MASTER));
+    }
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */
+  @Override
   public void follow(Supplier<Placement> placement) {
     this.placement = placement;
   }
 
-  /** Gives a node no shards at first, and then as many as it proves to manage. */
+  /** Gives a node few shards at first, and more as it proves to manage them. */
+  @Override
   public void expectSlow(String node) {
-    crew.expectSlow(node);
+    slowNodes.expect(node);
   }
 
   @Override
-  public EpochWorkers begin(Manifest base, long mentions) {
-    Lineage lineage = new Lineage(base, Plan.of(base, mentions, hops));
-    workers = new SparkWorkers(shifts, crew, lineage, ++shuffle, this::sweep);
-    return workers;
+  public EpochWorkers begin(Manifest base, long mentions) throws IOException {
+    try {
+      while (spark == null || shouldWaitForExecutors()) {
+        MILLISECONDS.sleep(POLL.toMillis());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Stopped while waiting for executors");
+    }
+    stageFailed = false;
+    Locality locality = new Locality(executors, placement.get(), slowNodes::slowdown);
+    return new Attempt(
+        new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts, locality::of).toJavaRDD()));
   }
 
-  /** Has the executors delete the epoch's files, without waiting for any. */
-  private void sweep() {
-    sweep.forEach(Courier.Errand::cancel);
-    List<Courier.Task> tasks =
-        crew.seats().stream().map(seat -> new Courier.Task(seat, Order.EMPTY)).toList();
-    sweep = shifts.send(++shuffle, new Work.Sweep(), tasks, (place, reply) -> {});
+  /** Waiting for a JVM to start is cheaper than fetching its shards elsewhere. */
+  private boolean shouldWaitForExecutors() {
+    List<String> present = executors.nodes();
+    List<List<String>> keepers =
+        placement.get().copies().stream().map(Placement.Copies::keepers).toList();
+    if (present.isEmpty()) {
+      return true;
+    }
+    if (keepers.stream().anyMatch(nodes -> nodes.stream().noneMatch(present::contains))) {
+      return executors.sinceLastChange().toMillis() < conf.getTimeAsMs("spark.coref.executorWait");
+    }
+    return !keepers.stream().allMatch(present::containsAll)
+        && executors.sinceLastAdded().compareTo(JOINING) < 0;
   }
 
-  /** The nodes whose executors have joined, and are heard. */
+  /** One attempt at an epoch. */
+  private final class Attempt implements EpochWorkers {
+    private final SparkWorkers workers;
+
+    Attempt(SparkWorkers workers) {
+      this.workers = workers;
+    }
+
+    @Override
+    public Sharding sharding() {
+      return workers.sharding();
+    }
+
+    @Override
+    public Tally run(Stage next) {
+      stage = next.name();
+      try {
+        return workers.run(next);
+      } catch (StageFailedException e) {
+        stageFailed = true;
+        throw e;
+      } finally {
+        stage = null;
+      }
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return workers.completed().stream().map(this::report).toList();
+    }
+
+    private StageReport report(CompletedStage done) {
+      int cores = Math.min(sharding().shards(), spark.defaultParallelism());
+      return StageReport.of(done.name(), done.nanos(), cores, done.stageNanos(), done.bytesSent())
+          .onCluster(done.exchangeNanos(), executors.nodeOf(done.lastExecutor()));
+    }
+
+    @Override
+    public void close() {
+      slowNodes.observe(workers.completed(), executors::nodeOf);
+      workers.close();
+    }
+  }
+
+  /** The nodes that have an executor. */
+  @Override
   public List<String> executors() {
-    return crew.nodes();
+    return executors.nodes();
   }
 
   /** The nodes that have lately taken twice as long as others, and so run fewer shards. */
+  @Override
   public List<String> slow() {
-    return crew.slow();
+    return slowNodes.nodes();
   }
 
   /** The name of the stage under way, or null. */
+  @Override
   public String stage() {
-    return workers == null ? null : workers.running();
+    return stage;
   }
 
-  /** Whether tasks have failed on most executors in the latest attempt at an epoch. */
+  /** Why no epoch can run, for the operator; or null. */
+  @Override
+  public String problem() {
+    if (startProblem != null || !executors.nodes().isEmpty()) {
+      return startProblem;
+    }
+    return executors.sinceLastChange().compareTo(NO_EXECUTORS_TIMEOUT.dividedBy(2)) < 0
+        ? null
+        : "Spark has started no executor. Each node needs a worker beside it, with a free core and %s of memory. The workers' logs tell more."
+            .formatted(conf.get("spark.executor.memory"));
+  }
+
+  /** Whether the latest attempt at an epoch failed in a task that Spark tried on several nodes. */
+  @Override
   public boolean hasSharedFault() {
-    return crew.hasSharedFault();
+    return stageFailed;
   }
 
-  /** Whether Spark has given up, as it does after an error of its own. */
+  /** Whether this application will run nothing more, so that a new one is needed. */
+  @Override
   public boolean isStopped() {
-    return spark.isStopped() || shifts.haveEnded();
+    boolean starting = starter.isAlive();
+    if (!starting && (spark == null || spark.sc().isStopped())) {
+      return true;
+    }
+    Duration timeout = executors.hasHadAny() ? NO_EXECUTORS_TIMEOUT : FIRST_EXECUTOR_TIMEOUT;
+    return executors.nodes().isEmpty() && executors.sinceLastChange().compareTo(timeout) > 0;
   }
 
   @Override
   public void close() {
-    spark.stop();
+    starter.interrupt();
+    if (spark != null) {
+      spark.close();
+    }
   }
 }

@@ -1,73 +1,123 @@
 package coref.cluster.spark;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.UUID;
-import org.apache.commons.io.file.PathUtils;
-import org.apache.hadoop.security.Credentials;
-import org.apache.hadoop.security.UserGroupInformation;
-import org.apache.spark.SecurityManager;
+import java.util.TreeMap;
 
 /**
- * Prepares a JVM for Spark, which reads its settings from system properties. They are those of
- * {@code spark.properties}, then the node's own that begin with {@code spark.}, then its addresses.
+ * Spark's configuration on a node: {@code spark.properties}, then what follows from the node's
+ * addresses and secret, then the node's own settings that begin with {@code spark.}.
  */
 final class SparkSettings {
+  /** Set it, and the nodes start no master and no worker. */
+  static final String MASTER = "spark.master";
+
+  /** Where executors look for their node's folder, unless their worker's environment says. */
+  static final String NODE_FOLDER = "spark.coref.nodeFolder";
+
+  private static final String AUTHENTICATE = "spark.authenticate";
+  private static final String SECRET = "spark.authenticate.secret";
+  private static final String SECRET_FILE = "spark.authenticate.secret.file";
+
   private SparkSettings() {}
 
-  static void applyToDriver(NodeConfig node) throws IOException {
-    apply(node, "driver");
-    System.setProperty("spark.master", NodeClusterManager.URL);
-    System.setProperty("spark.driver.host", node.address().host());
-    setPort("spark.driver.port", node, Port.SPARK_DRIVER);
-    setPort("spark.driver.blockManager.port", node, Port.DRIVER_BLOCKS);
+  /** The URL of the operator's master, if the nodes are to use it. */
+  static Optional<String> externalMaster(NodeConfig node) {
+    return node.setting(MASTER);
   }
 
-  static void applyToExecutor(NodeConfig node) throws IOException {
-    apply(node, "executor");
-    setPort("spark.blockManager.port", node, Port.EXECUTOR_BLOCKS);
-  }
-
-  private static void apply(NodeConfig node, String role) throws IOException {
-    Properties defaults = new Properties();
-    try (InputStream in = SparkSettings.class.getResourceAsStream("spark.properties")) {
-      defaults.load(in);
+  /** Refuses settings that cannot work, before anything runs. */
+  static void check(NodeConfig node) {
+    if (externalMaster(node).isEmpty()) {
+      return;
     }
-    System.getProperties().putAll(defaults);
+    String master = externalMaster(node).get();
+    if (!master.matches("spark://[^:,/]+:\\d+(,[^:,/]+:\\d+)*")) {
+      throw new BadInputException(
+          "%s is \"%s\"; expected spark://HOST:PORT, with further HOST:PORT after commas. The service needs a standalone master, with a worker beside each node."
+              .formatted(MASTER, master));
+    }
+    if (!node.setting(AUTHENTICATE).equals(Optional.of("false"))
+        && node.setting(SECRET_FILE).map(Path::of).filter(Files::isReadable).isEmpty()) {
+      throw new BadInputException(
+          "%s is set, so give --set %s=FILE with that Spark's secret. If it has none, give --set %s=false: anyone who reaches its ports can then run code on the nodes."
+              .formatted(MASTER, SECRET_FILE, AUTHENTICATE));
+    }
+  }
+
+  /** For a master or a worker. */
+  static Map<String, String> forDaemon(NodeConfig node) throws IOException {
+    Map<String, String> settings = defaults(node);
+    settings.putAll(PageFilter.settings(node));
+    return withOverrides(settings, node);
+  }
+
+  /** For the driver, which hands them on to its executors. */
+  static Map<String, String> forDriver(NodeConfig node) throws IOException {
+    Map<String, String> settings = defaults(node);
+    // Tells this cluster's applications from others on the same master.
+    settings.put("spark.app.name", "coref-" + node.secret().derive("spark/name").substring(0, 8));
+    settings.put("spark.driver.host", node.address().host());
+    settings.put("spark.driver.port", port(node, Port.SPARK_DRIVER));
+    settings.put("spark.driver.blockManager.port", port(node, Port.DRIVER_BLOCKS));
+    settings.put("spark.ui.port", port(node, Port.DRIVER_PAGES));
+    if (PageFilter.isOpenToOperators(node)) {
+      settings.putAll(PageFilter.settings(node));
+    }
+    settings.put("spark.plugins", NodePlugin.class.getName());
+    settings.put(NODE_FOLDER, node.dir());
+    if (externalMaster(node).isPresent()) {
+      settings.put("spark.executor.memory", ExecutorJvm.heapMb(node) + "m");
+      settings.put("spark.executor.extraClassPath", Jvm.classPathWithout(ExecutorJvm::isSparks));
+      settings.put("spark.executor.extraJavaOptions", ExecutorJvm.OPTIONS_ON_EXTERNAL_WORKER);
+    } else {
+      settings.put("spark.executor.memory", ExecutorJvm.MIN_HEAP_MB + "m");
+      settings.put("spark.executor.extraJavaOptions", ExecutorJvm.OPTIONS_ON_OWN_WORKER);
+    }
+    return withOverrides(settings, node);
+  }
+
+  private static Map<String, String> defaults(NodeConfig node) throws IOException {
+    Properties file = new Properties();
+    try (InputStream in = SparkSettings.class.getResourceAsStream("spark.properties")) {
+      file.load(in);
+    }
+    Map<String, String> settings = new TreeMap<>();
+    file.stringPropertyNames().forEach(name -> settings.put(name, file.getProperty(name)));
+    // An operator's Spark has its own secret and its own choice of encryption.
+    if (externalMaster(node).isEmpty()) {
+      settings.put(SECRET, node.secret().derive("spark"));
+      settings.put("spark.network.crypto.enabled", "true");
+      settings.put("spark.network.crypto.saslFallback", "false");
+      settings.put("spark.network.crypto.authEngineVersion", "2");
+      settings.put("spark.network.crypto.cipher", "AES/GCM/NoPadding");
+    }
+    return settings;
+  }
+
+  private static Map<String, String> withOverrides(Map<String, String> settings, NodeConfig node)
+      throws IOException {
     node.settings().keySet().stream()
         .filter(name -> name.startsWith("spark."))
-        .forEach(name -> System.setProperty(name, node.settings().get(name)));
-    useEmptyFolder(node.path("spark").resolve(role));
-    presentSecret(node);
+        .forEach(name -> settings.put(name, node.settings().get(name)));
+    // Spark itself reads this file only on Kubernetes.
+    String secretFile = settings.remove(SECRET_FILE);
+    if (secretFile != null) {
+      settings.put(SECRET, Files.readString(Path.of(secretFile)).strip());
+    }
+    return settings;
   }
 
-  /** The driver's {@code spark.local.dir} would bind every executor, so each JVM sets its own. */
-  private static void useEmptyFolder(Path folder) throws IOException {
-    PathUtils.cleanDirectory(Files.createDirectories(folder));
-    System.setProperty("java.io.tmpdir", folder.toString());
-  }
-
-  /** Spark looks here first. As a setting, the secret would cross the network to each executor. */
-  private static void presentSecret(NodeConfig node) throws IOException {
-    Credentials credentials = new Credentials();
-    credentials.addSecretKey(
-        SecurityManager.SECRET_LOOKUP_KEY(), node.secret().derive("spark").getBytes(UTF_8));
-    UserGroupInformation user = UserGroupInformation.createRemoteUser("coref");
-    user.addCredentials(credentials);
-    UserGroupInformation.setLoginUser(user);
-    // Spark insists on the setting. Should it ever use it, nobody can guess it and nothing
-    // connects.
-    System.setProperty("spark.authenticate.secret", UUID.randomUUID().toString());
-  }
-
-  private static void setPort(String name, NodeConfig node, Port port) {
-    System.setProperty(name, String.valueOf(node.address().port(port)));
+  static String port(NodeConfig node, Port port) {
+    return String.valueOf(node.address().port(port));
   }
 }

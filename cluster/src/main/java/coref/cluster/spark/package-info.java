@@ -1,9 +1,8 @@
 /**
- * An epoch's stages on Spark. Begin at {@link coref.cluster.spark.StageRunner}, which runs on the
- * distributor, and {@link coref.cluster.spark.Work}, which runs on the executors. {@link
- * coref.cluster.spark.Shifts} carries the tasks between them.
- *
- * <p>Some of the Spark classes used here are private to Spark in Scala, though not in Java. They
- * may change with any version, and {@code SparkWorkersTest} then says so.
+ * The service's epochs on an unmodified Spark in standalone mode. {@link
+ * coref.cluster.spark.SparkDaemons} starts the masters and workers, {@link
+ * coref.cluster.spark.SparkDriver} is the distributor's application, and {@link
+ * coref.cluster.spark.NodePlugin} gives each executor its node's storage. The jobs themselves are
+ * in the module {@code spark}.
  */
 package coref.cluster.spark;

@@ -41,12 +41,17 @@ public final class ZooKeepers {
     return SHORT_SESSION_MILLIS * node.slack();
   }
 
+  /** The longest session that a voter grants. Spark's masters always ask for a minute. */
+  public static int sessionMillis(NodeConfig node) {
+    return Math.max(SESSION_MILLIS, 2 * shortSessionMillis(node));
+  }
+
   /**
    * A started client, which may not have connected yet. Its calls fail within seconds when
    * ZooKeeper is out of reach, and are never repeated for the caller.
    */
   public static CuratorFramework connect(NodeConfig node) throws IOException {
-    return connect(node, Math.max(SESSION_MILLIS, 2 * shortSessionMillis(node)), voter -> true);
+    return connect(node, sessionMillis(node), voter -> true);
   }
 
   /** The same, for a client that uses only the voters at some places of their list. */

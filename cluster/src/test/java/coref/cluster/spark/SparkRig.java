@@ -1,10 +1,11 @@
 package coref.cluster.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.Address;
+import coref.cluster.node.Child;
+import coref.cluster.node.ChildMain;
 import coref.cluster.node.FreePorts;
 import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
@@ -23,54 +24,106 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.TreeMap;
 
-/** A driver in this JVM and an executor process for each node, without ZooKeeper or BookKeeper. */
+/**
+ * One master, a worker for each node, and a driver in this JVM, without ZooKeeper or BookKeeper.
+ * Each node has an address of its own in 127/8, since Spark does not speculate within one host.
+ */
 final class SparkRig implements AutoCloseable {
-  /** The exit code of an executor that a test has killed. */
-  static final int KILLED = 77;
-
   final Placement placement;
   SparkDriver driver;
 
-  private final Properties propertiesBefore = (Properties) System.getProperties().clone();
   private final Path dir;
-  private final List<Address> addresses;
+  private final List<Address> addresses = new ArrayList<>();
   private final List<NodeConfig> nodes = new ArrayList<>();
-  private final Map<String, Process> executors = new TreeMap<>();
-  private int term;
+  private final List<Process> processes = new ArrayList<>();
+  private final Map<String, Process> workers = new TreeMap<>();
+
+  /** Keeps each executor's segments in a folder of its own. */
+  public static final class LocalFiles extends NodePlugin {
+    @Override
+    protected Site openSite(NodeConfig node) throws IOException {
+      return localSite(Files.createTempDirectory(Path.of(node.dir()), "site"), node.shards());
+    }
+  }
 
   /** Nodes are called node_0 and so on. */
-  SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> settings)
+  SparkRig(Path dir, int nodeCount, int cores, int shards, Map<String, String> more)
       throws IOException {
     this.dir = dir;
     Secret.readOrCreate(dir.resolve("secret"));
-    addresses = FreePorts.blocks(nodeCount, Optional.empty(), List.of());
+    for (Address free : FreePorts.blocks(nodeCount, Optional.empty(), List.of())) {
+      addresses.add(new Address("127.0.0." + (addresses.size() + 1), free.basePort()));
+    }
+    Map<String, String> settings = new TreeMap<>(more);
+    settings.put("spark.deploy.recoveryMode", "NONE");
+    settings.put("spark.plugins", LocalFiles.class.getName());
     for (int i = 0; i < nodeCount; i++) {
-      Path folder = dir.resolve(name(i));
-      Files.createDirectories(folder.resolve("tmp"));
       nodes.add(config(i, cores, shards, settings));
+      Path folder = Files.createDirectories(dir.resolve(name(i)));
       new ObjectMapper().writeValue(folder.resolve("node.json").toFile(), nodes.get(i));
+      for (Child child : SparkDaemons.of(nodes.get(i))) {
+        if (child.main() == WorkerMain.class) {
+          workers.put(name(i), start(nodes.get(i), child));
+        } else if (i == 0) {
+          start(nodes.get(i), child);
+        }
+      }
     }
     placement = placement(nodeCount, shards);
     startDriver(Map.of());
   }
 
-  /** Executors that are running will join it. */
-  void replaceDriver(Map<String, String> settings) throws IOException {
-    driver.close();
-    startDriver(settings);
+  private Process start(NodeConfig node, Child child) throws IOException {
+    Files.createDirectories(Jvm.scratch(node, child.name()));
+    List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Xmx" + child.heapMb() + "m"));
+    command.addAll(Jvm.options(node, child.name()));
+    command.addAll(child.jvmOptions());
+    command.addAll(List.of("-cp", Jvm.classPath(), ChildMain.class.getName()));
+    command.addAll(List.of(child.main().getName(), node.dir()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(node.path(child.name() + ".out").toFile());
+    builder.environment().putAll(child.environment());
+    processes.add(builder.start());
+    return processes.get(processes.size() - 1);
   }
 
-  private void startDriver(Map<String, String> more) throws IOException {
+  /** On the first node, with further settings. */
+  void startDriver(Map<String, String> more) throws IOException {
     NodeConfig node = nodes.get(0);
     Map<String, String> settings = new TreeMap<>(node.settings());
     settings.putAll(more);
     driver = new SparkDriver(config(0, node.cores(), node.shards(), settings));
     driver.follow(() -> placement);
-    Files.writeString(dir.resolve("next-term"), String.valueOf(++term));
-    Files.move(dir.resolve("next-term"), dir.resolve("term"), ATOMIC_MOVE);
+  }
+
+  /** Starts a driver on the last node, in a process of its own, and waits for its executors. */
+  ProcessHandle startOtherDriver() throws IOException, InterruptedException {
+    NodeConfig node = nodes.get(nodes.size() - 1);
+    Child child = Child.everywhere("driver", SparkRig.class, 512, Jvm.QUICK_COMPILER_ONLY);
+    Process process = start(node, child);
+    while (!Files.exists(node.path("has-executors"))) {
+      Thread.sleep(50);
+    }
+    return process.toHandle();
+  }
+
+  /** That other driver. */
+  public static void main(String[] args) throws Exception {
+    NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    SparkDriver driver = new SparkDriver(node);
+    while (driver.executors().size() < node.seeds().size()) {
+      Thread.sleep(50);
+    }
+    Files.createFile(node.path("has-executors"));
+    Thread.currentThread().join();
+  }
+
+  NodeConfig node(int index) {
+    return nodes.get(index);
   }
 
   private NodeConfig config(int node, int cores, int shards, Map<String, String> settings) {
@@ -82,7 +135,7 @@ final class SparkRig implements AutoCloseable {
         dir.resolve("secret").toString(),
         shards,
         cores,
-        4096,
+        1024,
         60,
         settings);
   }
@@ -102,49 +155,16 @@ final class SparkRig implements AutoCloseable {
     return "node_" + node;
   }
 
-  /** Starts those that are not running, and waits until all have joined. */
-  void startExecutors(String... jvmOptions) throws IOException, InterruptedException {
-    do {
-      startMissing(jvmOptions);
+  /** Waits until each node has one executor, and the driver has heard from all. */
+  void awaitExecutors() throws InterruptedException {
+    while (driver.executors().size() < nodes.size()
+        || workers.values().stream().anyMatch(worker -> worker.children().count() != 1)) {
       Thread.sleep(20);
-    } while (driver.executors().size() < nodes.size());
-  }
-
-  private void startMissing(String... jvmOptions) throws IOException, InterruptedException {
-    for (NodeConfig node : nodes) {
-      Process last = executors.get(node.id());
-      if (last != null && !last.isAlive()) {
-        if (last.exitValue() != KILLED) {
-          throw new IOException("An executor has exited; see " + node.dir());
-        }
-        forget(node.id());
-      }
-      if (!executors.containsKey(node.id())) {
-        List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Xmx600m"));
-        command.addAll(Jvm.options(node, "executor"));
-        command.addAll(List.of(jvmOptions));
-        command.addAll(List.of("-cp", Jvm.classPath(), SparkRig.class.getName()));
-        command.addAll(List.of(node.dir(), nodes.get(0).address().toString()));
-        executors.put(
-            node.id(),
-            new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(node.path("executor.out").toFile())
-                .start());
-      }
     }
   }
 
-  Map<String, Process> executors() {
-    return Map.copyOf(executors);
-  }
-
-  /** Waits until the driver has noticed that the node's executor died, so that it starts anew. */
-  private void forget(String node) throws InterruptedException {
-    executors.remove(node).waitFor();
-    while (driver.executors().contains(node)) {
-      Thread.sleep(50);
-    }
+  ProcessHandle executor(String node) {
+    return workers.get(node).children().findAny().orElseThrow();
   }
 
   static void signal(ProcessHandle process, String signal)
@@ -165,29 +185,16 @@ final class SparkRig implements AutoCloseable {
 
   @Override
   public void close() {
-    executors.values().forEach(executor -> executor.destroyForcibly().onExit().join());
     driver.close();
-    System.setProperties(propertiesBefore);
+    for (Process process : processes) {
+      List<ProcessHandle> executors = process.children().toList();
+      process.destroyForcibly().onExit().join();
+      executors.forEach(ProcessHandle::destroyForcibly);
+    }
   }
 
   static Site localSite(Path dir, int shards) throws IOException {
     Storage storage = LocalStorage.open(dir.resolve("storage"), shards);
     return new Site(storage, new SegmentFolder(dir.resolve("segments"), storage.blobs()));
-  }
-
-  /** An executor. The file "term" stands in for ZooKeeper. */
-  public static void main(String[] args) throws Exception {
-    NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    Path folder = Path.of(node.dir());
-    SparkExecutor executor = new SparkExecutor(node, localSite(folder, node.shards()));
-    ProcessHandle test = ProcessHandle.current().parent().orElseThrow();
-    for (String served = ""; test.isAlive(); Thread.sleep(50)) {
-      String term = Files.readString(folder.resolveSibling("term"));
-      if (!term.equals(served)) {
-        served = term;
-        executor.serve(Address.parse(args[1]), () -> true);
-      }
-    }
-    System.exit(0);
   }
 }

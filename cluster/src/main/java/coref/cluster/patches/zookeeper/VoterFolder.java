@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ public final class VoterFolder {
       syncLimit=6
       initLimit=14
       connectToLearnerMasterLimit=5
-      maxSessionTimeout=60000
+      maxSessionTimeout=%d
       maxClientCnxns=0
       reconfigEnabled=true
       standaloneEnabled=false
@@ -42,11 +43,13 @@ public final class VoterFolder {
 
   private final Path dir;
   private final long id;
+  private final int maxSessionMillis;
 
   /** Opens the folder, and drops what the node kept when it voted under another id. */
   public VoterFolder(NodeConfig node, long id) throws IOException {
     this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
     this.id = id;
+    this.maxSessionMillis = ZooKeepers.sessionMillis(node);
     try (Stream<Path> all = Files.list(dir.getParent())) {
       for (Path other : all.filter(folder -> !folder.equals(dir)).toList()) {
         DurableFiles.deleteTree(other);
@@ -67,7 +70,13 @@ public final class VoterFolder {
     if (saved < known.version()) {
       Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
     }
-    String settings = SETTINGS + "dataDir=" + dir + "\ndynamicConfigFile=" + voters + "\n";
+    String settings =
+        SETTINGS.formatted(maxSessionMillis)
+            + "dataDir="
+            + dir
+            + "\ndynamicConfigFile="
+            + voters
+            + "\n";
     DurableFiles.replace(file, settings.getBytes(UTF_8));
     return parse(file);
   }

@@ -1,0 +1,92 @@
+package coref.cluster.spark;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
+
+/** Which node has which executor, as Spark's events and the {@link NodePlugin} report it. */
+final class ExecutorRegistry extends SparkListener {
+  record Executor(String id, String host, String node) {}
+
+  private final Map<String, Executor> byNode = new TreeMap<>();
+  private final Map<String, String> nodeById = new HashMap<>();
+  private final Map<String, String> liveHostById = new HashMap<>();
+  private final Set<String> excluded = new HashSet<>();
+  private long addedNanos = System.nanoTime();
+  private long changedNanos = addedNanos;
+
+  /** The plug-in's message and Spark's event come on different threads, in either order. */
+  synchronized void onExecutorReady(String id, String node) {
+    nodeById.put(id, node);
+    addIfComplete(id);
+  }
+
+  @Override
+  public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
+    liveHostById.put(event.executorId(), event.executorInfo().executorHost());
+    addIfComplete(event.executorId());
+  }
+
+  private void addIfComplete(String id) {
+    if (nodeById.containsKey(id) && liveHostById.containsKey(id)) {
+      byNode.put(nodeById.get(id), new Executor(id, liveHostById.get(id), nodeById.get(id)));
+      addedNanos = System.nanoTime();
+      changedNanos = addedNanos;
+    }
+  }
+
+  @Override
+  public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+    liveHostById.remove(event.executorId());
+    if (byNode.values().removeIf(executor -> executor.id.equals(event.executorId()))) {
+      changedNanos = System.nanoTime();
+    }
+  }
+
+  @Override
+  public synchronized void onExecutorExcluded(SparkListenerExecutorExcluded event) {
+    excluded.add(event.executorId());
+  }
+
+  @Override
+  public synchronized void onExecutorUnexcluded(SparkListenerExecutorUnexcluded event) {
+    excluded.remove(event.executorId());
+  }
+
+  /** The nodes that have an executor. */
+  synchronized List<String> nodes() {
+    return List.copyOf(byNode.keySet());
+  }
+
+  /** The node's executor, if it has one that Spark gives tasks to. */
+  synchronized Optional<Executor> usableOn(String node) {
+    return Optional.ofNullable(byNode.get(node)).filter(it -> !excluded.contains(it.id));
+  }
+
+  /** Also of an executor that is gone. */
+  synchronized String nodeOf(String executorId) {
+    return nodeById.getOrDefault(executorId, "executor " + executorId);
+  }
+
+  synchronized boolean hasHadAny() {
+    return !nodeById.isEmpty();
+  }
+
+  synchronized Duration sinceLastAdded() {
+    return Duration.ofNanos(System.nanoTime() - addedNanos);
+  }
+
+  synchronized Duration sinceLastChange() {
+    return Duration.ofNanos(System.nanoTime() - changedNanos);
+  }
+}

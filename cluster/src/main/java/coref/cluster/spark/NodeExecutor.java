@@ -1,0 +1,72 @@
+package coref.cluster.spark;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import coref.cluster.node.Niceness;
+import coref.cluster.node.NodeConfig;
+import coref.inference.stage.Packet;
+import coref.spark.ShardRunner;
+import coref.store.DiskReserve;
+import coref.store.epoch.ShardTask;
+import coref.store.epoch.Site;
+import coref.store.epoch.Writes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** What a task finds in the executor that it runs in. */
+final class NodeExecutor {
+  private static volatile NodeExecutor instance;
+
+  private final NodeConfig node;
+  private final Site site;
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(
+          1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stall-guard").build());
+  private volatile long firstAttempt;
+
+  private NodeExecutor(NodeConfig node, Site site) {
+    this.node = node;
+    this.site = site;
+    timer.setRemoveOnCancelPolicy(true);
+    // Now, so that it does not inherit the priority of a task.
+    timer.prestartCoreThread();
+  }
+
+  static void install(NodeConfig node, Site site) {
+    instance = new NodeExecutor(node, site);
+  }
+
+  static NodeExecutor ofThisProcess() {
+    return instance;
+  }
+
+  String node() {
+    return node.id();
+  }
+
+  /**
+   * @param attempt counts the driver's attempts at epochs, from 1
+   */
+  ShardRunner.Result run(ShardTask task, long attempt, List<byte[]> earlier, List<Packet> received)
+      throws IOException {
+    if (firstAttempt == 0) {
+      firstAttempt = attempt;
+    } else if (attempt > firstAttempt) {
+      Niceness.EXECUTOR.assume();
+    }
+    Future<?> guard = StallGuard.watchThisThread(timer);
+    try {
+      ShardTask.Result result =
+          task.run(site, earlier.stream().map(Writes::new).toList(), received);
+      byte[] writes = result.writes().bytes();
+      long mail = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
+      // Spark is about to write them, and would fill the disk to its last byte.
+      DiskReserve.require(Path.of(node.dir()), writes.length + mail);
+      return new ShardRunner.Result(writes, result.packets(), result.tally());
+    } finally {
+      guard.cancel(false);
+    }
+  }
+}

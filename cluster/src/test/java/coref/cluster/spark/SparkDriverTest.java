@@ -1,0 +1,326 @@
+package coref.cluster.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.node.Jvm;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Port;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.spark.StageFailedException;
+import coref.store.Manifest;
+import coref.store.epoch.EpochWorkers;
+import coref.store.epoch.PoolWorkers;
+import coref.store.epoch.Site;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real executors, which fail in the middle of an epoch. The thread pool says what is right. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SparkDriverTest {
+  private static final int NODES = 3;
+  private static final int CORES = 2;
+  private static final int SHARDS = 12;
+  private static final int STAGES = 6;
+  private static final int FAULTY_STAGE = 3;
+  private static final Stage GOSSIP = new Gossip(200);
+
+  /** A key, a length and the key again. */
+  private static final int MESSAGE_BYTES = 2 * Long.BYTES + 1;
+
+  private static final Manifest BASE = Manifest.empty(SHARDS, 0);
+
+  @TempDir static Path dir;
+  private static SparkRig rig;
+  private static List<Map<String, Long>> expected;
+
+  private enum Fault {
+    KILLED,
+    OUT_OF_MEMORY,
+    SLOW,
+    ENDLESS,
+    THROWS
+  }
+
+  /** Gossip, but for a fault whenever it runs on one of the victims. */
+  private record Faulty(Fault fault, Set<String> victims) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      GOSSIP.run(shard, mail, tally);
+      if (victims.contains(NodeExecutor.ofThisProcess().node())) {
+        try {
+          switch (fault) {
+            case KILLED -> Runtime.getRuntime().halt(1);
+            case OUT_OF_MEMORY -> tally.note(new byte[Integer.MAX_VALUE - 8]);
+            case SLOW -> Thread.sleep(200);
+            case ENDLESS -> {
+              while (true) {
+                Thread.sleep(10);
+              }
+            }
+            case THROWS -> throw new IOException("No space left on device");
+          }
+        } catch (IOException | InterruptedException e) {
+          throw new IllegalStateException(e);
+        }
+      }
+    }
+  }
+
+  /** Gossip, but on node_1 no task ends, and the first to make the file stops its own process. */
+  private record Pausing(String file) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      try {
+        if (NodeExecutor.ofThisProcess().node().equals("node_1")
+            && new File(file).createNewFile()) {
+          SparkRig.signal(ProcessHandle.current(), "STOP");
+        }
+      } catch (IOException | InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
+      new Faulty(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
+    }
+  }
+
+  private record Whereabouts() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      tally.add(NodeExecutor.ofThisProcess().node(), 1);
+    }
+  }
+
+  @BeforeAll
+  static void start() throws IOException {
+    Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
+    try (PoolWorkers pool = new PoolWorkers(site, 1)) {
+      expected = epoch(pool, GOSSIP);
+    }
+    site.segments().close();
+    site.storage().close();
+    rig =
+        new SparkRig(
+            dir,
+            NODES,
+            CORES,
+            SHARDS,
+            Map.of(
+                "executor-java-options",
+                Jvm.QUICK_COMPILER_ONLY,
+                "spark.log.level",
+                "OFF",
+                "spark.ui.filters",
+                "",
+                "spark.excludeOnFailure.timeout",
+                "3s",
+                "spark.coref.executorWait",
+                "3s"));
+  }
+
+  @BeforeEach
+  void awaitExecutors() throws Exception {
+    rig.awaitExecutors();
+  }
+
+  @AfterAll
+  static void stop() {
+    rig.close();
+  }
+
+  @Test
+  @Order(1)
+  void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile() throws Exception {
+    try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
+      workers.run(GOSSIP);
+      assertThat(shuffleFiles()).isNotEmpty();
+      assertThat(workers.reports())
+          .singleElement()
+          .satisfies(
+              report -> assertThat(report.bytesSent()).isEqualTo(SHARDS * 200 * MESSAGE_BYTES));
+      for (int stage = 1; stage < STAGES; stage++) {
+        workers.run(GOSSIP);
+      }
+      // None has been given up, which would change no tally.
+      for (Set<String> used = new HashSet<>(); used.size() < NODES; ) {
+        used.addAll(workers.run(new Whereabouts()).sums().keySet());
+      }
+    }
+    awaitNoShuffleFiles();
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(2)
+  void aTaskThatIsSlowOrNeverEndsIsRelievedByTheSecondHolders() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.SLOW, Set.of("node_0")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(3)
+  void withOneHopAPausedExecutorChangesNothingAndComesBack() throws Exception {
+    pauseInATask(dir.resolve("in-one-hop"));
+  }
+
+  @Test
+  @Order(4)
+  void withOneHopAKilledExecutorChangesNothing() throws Exception {
+    ProcessHandle victim = rig.executor("node_2");
+    while (victim.isAlive()) {
+      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_2")))).isEqualTo(expected);
+    }
+  }
+
+  /** The tests after this one have mail go in two hops, and treat the master as an operator's. */
+  @Test
+  @Order(5)
+  void aPausedDriverLosesItsExecutorsToItsSuccessor() throws Exception {
+    rig.driver.begin(BASE, 0).run(new Gossip(7));
+    rig.driver.close();
+    SparkRig.signal(rig.startOtherDriver(), "STOP");
+
+    NodeConfig node = rig.node(0);
+    Path secret = Files.writeString(dir.resolve("spark-secret"), node.secret().derive("spark"));
+    rig.startDriver(
+        Map.of(
+            "spark.coref.twoHopsAbove", "1",
+            "spark.coref.shardsPerRelay", "1",
+            "spark.master", "spark://" + node.address().hostAndPort(Port.SPARK_MASTER),
+            "spark.coref.masterPages", "http://" + node.address().hostAndPort(Port.MASTER_PAGES),
+            "spark.authenticate.secret.file", secret.toString(),
+            "spark.network.crypto.enabled", "true",
+            "spark.network.crypto.authEngineVersion", "2",
+            "spark.network.crypto.cipher", "AES/GCM/NoPadding",
+            "spark.executor.defaultJavaOptions", Jvm.QUICK_COMPILER_ONLY));
+    awaitExecutors();
+
+    awaitNoShuffleFiles();
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(6)
+  void anExecutorThatIsPausedInATaskChangesNothingAndComesBack() throws Exception {
+    pauseInATask(dir.resolve("in-two-hops"));
+  }
+
+  @Test
+  @Order(7)
+  void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
+    Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
+    assertThatThrownBy(() -> epoch(rig.driver, broken))
+        .isInstanceOf(StageFailedException.class)
+        .hasMessageContaining("No space left");
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(8)
+  void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
+    Set<String> holders = Set.copyOf(rig.placement.holders(1));
+    List<ProcessHandle> victims;
+    // An epoch passes over an executor that Spark has excluded.
+    do {
+      awaitExecutors();
+      victims = holders.stream().map(rig::executor).toList();
+      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, holders))).isEqualTo(expected);
+    } while (victims.stream().anyMatch(ProcessHandle::isAlive));
+  }
+
+  @Test
+  @Order(9)
+  void aStageThatFailsOnOneNodeRunsOnTheOthers() throws Exception {
+    assertThat(epoch(rig.driver, new Faulty(Fault.THROWS, Set.of("node_0")))).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(10)
+  void aStageThatKeepsRunningOutOfMemoryFailsTheEpochWithItsCause() throws Exception {
+    Stage greedy = new Faulty(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
+    assertThatThrownBy(() -> epoch(rig.driver, greedy))
+        .isInstanceOf(StageFailedException.class)
+        .hasMessageContaining("ran out of memory");
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
+  private void pauseInATask(Path inTask) throws Exception {
+    ProcessHandle victim = rig.executor("node_1");
+    for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
+      Files.deleteIfExists(inTask);
+      try {
+        Stage pausing = new Pausing(inTask.toString());
+        assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkRig.isStopped(victim))))
+            .isEqualTo(expected);
+      } finally {
+        if (paused.get() || Files.exists(inTask)) {
+          while (victim.isAlive() && !SparkRig.isStopped(victim)) {
+            Thread.sleep(5);
+          }
+          SparkRig.signal(victim, "CONT");
+        }
+      }
+    }
+    awaitExecutors();
+    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+  }
+
+  private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)
+      throws IOException {
+    return epoch(factory, middle, () -> {});
+  }
+
+  private static List<Map<String, Long>> epoch(
+      EpochWorkers.Factory factory, Stage middle, Runnable afterMiddle) throws IOException {
+    List<Map<String, Long>> tallies = new ArrayList<>();
+    try (EpochWorkers workers = factory.begin(BASE, 0)) {
+      for (int stage = 0; stage < STAGES; stage++) {
+        tallies.add(workers.run(stage == FAULTY_STAGE ? middle : GOSSIP).sums());
+        if (stage == FAULTY_STAGE) {
+          afterMiddle.run();
+        }
+      }
+    }
+    return tallies;
+  }
+
+  private static void awaitNoShuffleFiles() throws IOException, InterruptedException {
+    while (!shuffleFiles().isEmpty()) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static List<Path> shuffleFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(dir)) {
+      return files.filter(file -> file.getFileName().toString().startsWith("shuffle_")).toList();
+    } catch (UncheckedIOException deletedMeanwhile) {
+      return shuffleFiles();
+    }
+  }
+}
