@@ -5,6 +5,8 @@ import coref.corpus.CorpusFolder;
 import coref.corpus.evaluation.AssignmentFile;
 import coref.corpus.evaluation.CorpusSlice;
 import coref.corpus.evaluation.DayEvaluation;
+import coref.corpus.evaluation.Evaluation;
+import coref.corpus.evaluation.FalseMerge;
 import coref.corpus.evaluation.FileEvaluation;
 import coref.corpus.evaluation.Scores;
 import coref.corpus.evaluation.Scores.Measure;
@@ -49,8 +51,10 @@ final class EvaluateCommand implements Runnable {
   public void run() {
     PrintWriter out = spec.commandLine().getOut();
     if (day == null) {
-      Scores scores = FileEvaluation.score(truth, predicted, subset);
-      out.println(json ? json(scores) : table(scores));
+      Evaluation evaluation = FileEvaluation.read(truth, predicted, subset);
+      Scores scores = evaluation.scores();
+      FalseMerge worst = evaluation.worstMerge();
+      out.println(json ? json(scores, "," + json(worst)) : table(scores) + line(worst));
     } else {
       out.println(describe(slices(), json));
     }
@@ -70,7 +74,7 @@ final class EvaluateCommand implements Runnable {
         (slice, scores) ->
             all.add(
                 json
-                    ? '"' + slice.label() + "\":" + json(scores)
+                    ? '"' + slice.label() + "\":" + json(scores, "")
                     : slice.label() + ": " + table(scores)));
     return all.toString();
   }
@@ -84,12 +88,35 @@ final class EvaluateCommand implements Runnable {
         row);
   }
 
-  private static String json(Scores scores) {
+  private static String json(Scores scores, String more) {
     return format(
         scores,
         "{\"mentions\":%d,\"true_entities\":%d,\"predicted_entities\":%d,"
-            + "\"pairwise\":%s,\"b_cubed\":%s}",
+            + "\"pairwise\":%s,\"b_cubed\":%s"
+            + more
+            + "}",
         "{\"precision\":%.6f,\"recall\":%.6f,\"f1\":%.6f}");
+  }
+
+  private static String json(FalseMerge worst) {
+    return String.format(
+        Locale.ROOT,
+        "\"worst_false_merge\":{\"mentions\":%d,\"true_entities\":%d,\"misplaced\":%d}",
+        worst.mentions(),
+        worst.trueEntities(),
+        worst.misplaced());
+  }
+
+  private static String line(FalseMerge worst) {
+    if (worst.misplaced() == 0) {
+      return System.lineSeparator() + "worst false merge: none";
+    }
+    return String.format(
+        Locale.ROOT,
+        "%nworst false merge: %d mentions of %d true entities, %d outside the largest",
+        worst.mentions(),
+        worst.trueEntities(),
+        worst.misplaced());
   }
 
   private static String format(Scores scores, String whole, String measure) {

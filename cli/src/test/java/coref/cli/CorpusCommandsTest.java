@@ -31,14 +31,17 @@ class CorpusCommandsTest {
     assertThat(out.toString())
         .contains("3 mentions, 2 true entities, 1 predicted")
         .containsPattern("pairwise +0.3333 +1.0000 +0.5000")
-        .containsPattern("B-cubed +0.5556 +1.0000 +0.7143");
+        .containsPattern("B-cubed +0.5556 +1.0000 +0.7143")
+        .contains("worst false merge: 3 mentions of 2 true entities, 1 outside the largest");
   }
 
   @Test
   void aSubsetIsScoredOnlyWhenAskedFor() throws IOException {
     Path truth = file("truth", "a 1;b 1;c 2;d 2");
     assertThat(run("evaluate", "--subset", "--json", truth, file("ours", "a x;b x;c y"))).isZero();
-    assertThat(out.toString()).startsWith("{\"mentions\":3,").contains("\"f1\":1.000000}}");
+    assertThat(out.toString())
+        .startsWith("{\"mentions\":3,")
+        .contains("\"f1\":1.000000},\"worst_false_merge\":{\"mentions\":0,");
   }
 
   @ParameterizedTest

@@ -45,6 +45,26 @@ public final class Evaluation {
     return bySlice().get(CorpusSlice.OVERALL);
   }
 
+  /** The predicted entity with the most misplaced mentions. */
+  public FalseMerge worstMerge() {
+    LongArrays.radixSort(predicted, truth, 0, size);
+    FalseMerge worst = FalseMerge.NONE;
+    for (int from = 0, to; from < size; from = to) {
+      to = endOfRun(predicted, SLICES.length, from, size);
+      LongArrays.radixSort(truth, predicted, from, to);
+      int overlaps = 0;
+      int largest = 0;
+      for (int overlap = from, end; overlap < to; overlap = end, overlaps++) {
+        end = endOfRun(truth, 0, overlap, to);
+        largest = Math.max(largest, end - overlap);
+      }
+      if (to - from - largest > worst.misplaced()) {
+        worst = new FalseMerge(to - from, overlaps, to - from - largest);
+      }
+    }
+    return worst;
+  }
+
   /** The overall scores, and those of each other slice that has mentions. */
   Map<CorpusSlice, Scores> bySlice() {
     return new SliceSums.Both(precision(), recall()).scores();

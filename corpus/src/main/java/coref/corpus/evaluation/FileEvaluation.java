@@ -15,11 +15,16 @@ public final class FileEvaluation {
 
   private FileEvaluation() {}
 
+  /** The scores of what {@link #read} gives. */
+  public static Scores score(Path truthFile, Path predictedFile, boolean subset) {
+    return read(truthFile, predictedFile, subset).scores();
+  }
+
   /**
    * @param subset whether to leave out the mentions that the prediction lacks, or to refuse it
    * @throws BadInputException if an id is repeated, or is in only one of the files
    */
-  public static Scores score(Path truthFile, Path predictedFile, boolean subset) {
+  public static Evaluation read(Path truthFile, Path predictedFile, boolean subset) {
     Sorted truth = Sorted.read(new AssignmentFile(truthFile));
     Sorted predicted = Sorted.read(new AssignmentFile(predictedFile));
     long[] trueEntities = predicted.mentions; // Each slot is reused once its mention is matched.
@@ -40,7 +45,7 @@ public final class FileEvaluation {
           "is missing from " + truthFile + "; check that the two files belong together";
       throw predicted.file.refuse(predicted.mentions[matched], 1, complaint);
     }
-    return new Evaluation(trueEntities, predicted.entities).scores();
+    return new Evaluation(trueEntities, predicted.entities);
   }
 
   /** A file's lines as hashes, in the order of the mention's. */
