@@ -18,7 +18,7 @@ final class RecipeOptions {
   @Option(
       names = "--profile",
       paramLabel = "P",
-      description = "ordinary (the default), text or skewed.")
+      description = "ordinary (the default), text, skewed, mixed or news.")
   Profile profile = Profile.ORDINARY;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")

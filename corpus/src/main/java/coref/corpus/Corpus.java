@@ -33,8 +33,8 @@ public final class Corpus {
   public Corpus(Recipe recipe) {
     this.recipe = recipe;
     calendar = new Calendar(recipe.mentions(), recipe.dayMentions());
-    schedule = new Schedule(recipe.seed(), calendar, recipe.hotNameShare(), recipe.giantShare());
-    clerk = new FilingClerk(recipe.seed(), recipe.profile() == Profile.TEXT);
+    schedule = new Schedule(recipe, calendar);
+    clerk = new FilingClerk(recipe.seed(), recipe.profile());
   }
 
   public Recipe recipe() {

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,10 +68,31 @@ class CorpusTest {
     for (Planted planted : mentions) {
       byte[] line = MentionJson.toBytes(planted.mention());
       assertThat(MentionJson.parse(line, 0, line.length)).isEqualTo(planted.mention());
-      assertThat(planted.mention().attrs().isEmpty()).isEqualTo(profile == Profile.TEXT);
+      if (!profile.isVaried()) {
+        assertThat(planted.mention().attrs().isEmpty()).isEqualTo(profile == Profile.TEXT);
+      }
       bytes += line.length;
     }
     assertThat(bytes / mentions.size()).isGreaterThanOrEqualTo(250);
+  }
+
+  @Test
+  void theMixedProfileHasOtherSourcesAPlaceholderAndShortNamesThatFollowFullOnes() {
+    Corpus mixed = new Corpus(Recipe.of(Profile.MIXED, SEED, MENTIONS));
+    List<Planted> mentions = all(mixed, 0);
+    assertThat(mentions).allMatch(m -> mixed.truth(m.mention().id()).entity() == m.entity());
+    assertThat(mentions).anyMatch(m -> m.mention().attrs().containsKey("assignee"));
+    assertThat(mentions).anyMatch(m -> m.mention().name().endsWith("ACTION COMMITTEE"));
+    assertThat(count(mentions, m -> m.mention().doc() + " " + m.entity()).values())
+        .anyMatch(inOneDocument -> inOneDocument > 2);
+    Map<String, Long> holders =
+        mentions.stream()
+            .filter(
+                m -> m.mention().attrs().getOrDefault("identifier", "").matches("[A-Z]{2}\\d{5}"))
+            .collect(
+                Collectors.groupingBy(
+                    m -> m.mention().attrs().get("identifier"), Collectors.counting()));
+    assertThat(holders.values()).anyMatch(uses -> uses > MENTIONS / 100);
   }
 
   @Test

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param first the number of its first mention, which is also its own number
  * @param subject the company that it is about, whether or not it is among the parties
- * @param parties one for each mention, all different
+ * @param parties one for each mention; all different, but in the news
  */
 public record Filing(
     long first,

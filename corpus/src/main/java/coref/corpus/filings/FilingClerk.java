@@ -1,5 +1,6 @@
 package coref.corpus.filings;
 
+import coref.corpus.Profile;
 import coref.corpus.world.Dice;
 import coref.corpus.world.Person;
 import coref.corpus.world.TrueEntity;
@@ -14,17 +15,25 @@ import java.util.TreeMap;
 /** Writes a filing's mentions. */
 public final class FilingClerk {
   private final Dice dice;
+
+  /** Whether mentions have no attributes, and their facts are in the context. */
   private final boolean textOnly;
 
-  /** With {@code textOnly}, mentions have no attributes, and their facts are in the context. */
-  public FilingClerk(long seed, boolean textOnly) {
+  /** What the land registry writes for an identifier that it lacks; null if it writes nothing. */
+  private final String placeholder;
+
+  public FilingClerk(long seed, Profile profile) {
     dice = new Dice(seed).about("clerk");
-    this.textOnly = textOnly;
+    textOnly = profile == Profile.TEXT;
+    placeholder = profile.isVaried() ? dice.about("placeholder").code("AA99999") : null;
   }
 
   /** One mention for each party, in their order. */
   public List<Mention> write(Filing filing) {
     Dice pen = dice.about(filing.first());
+    if (filing.source().isOther()) {
+      return OtherSources.write(filing, pen);
+    }
     List<String> names = new ArrayList<>();
     String org = null;
     for (TrueEntity party : filing.parties()) {
@@ -42,6 +51,9 @@ public final class FilingClerk {
       String associates = associates(names, i, facts.get(Fact.ORG));
       if (!associates.isEmpty() && pen.chance(0.75)) {
         facts.put(Fact.ASSOCIATES, associates);
+      }
+      if (placeholder != null && filing.source() == FilingSource.LAND && pen.chance(0.2)) {
+        facts.putIfAbsent(Fact.IDENTIFIER, placeholder);
       }
       mentions.add(mention(filing, i, names.get(i), facts, stamp, pen));
     }

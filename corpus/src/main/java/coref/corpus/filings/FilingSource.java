@@ -12,7 +12,11 @@ enum FilingSource {
   LAND(0.35, 0.25, 0.9, 0.97, 0.15, 0.15, 0.1, "TR"),
   COURT(0.6, 0.55, 0.9, 0.75, 0.1, 0.03, 0.6, "WU0"),
   TENDER(0.95, 0.03, 0.9, 0.55, 0.1, 0.85, 0.3, "F2"),
-  PRESS(0.7, 0.1, 0, 0.08, 0, 0.02, 0.5, "N");
+  PRESS(0.7, 0.1, 0, 0.08, 0, 0.02, 0.5, "N"),
+  // These are never drawn. OtherSources chooses and writes them.
+  NEWS,
+  PATENT,
+  COMMITTEE;
 
   private static final List<FilingSource> BY_SHARE =
       List.of(
@@ -28,6 +32,10 @@ enum FilingSource {
   final double contact;
   final double occupation;
   private final String formPrefix;
+
+  FilingSource() {
+    this(0, 0, 0, 0, 0, 0, 0, null);
+  }
 
   FilingSource(
       double namesCompany,
@@ -50,6 +58,10 @@ enum FilingSource {
 
   static FilingSource draw(Dice dice) {
     return dice.any(BY_SHARE);
+  }
+
+  boolean isOther() {
+    return formPrefix == null;
   }
 
   String form(Dice dice) {

@@ -1,5 +1,6 @@
 package coref.corpus.filings;
 
+import coref.corpus.Recipe;
 import coref.corpus.world.Dice;
 import coref.corpus.world.World;
 import java.util.function.Consumer;
@@ -13,13 +14,17 @@ public final class Schedule {
 
   private final Calendar calendar;
   private final Casting casting;
+  private final OtherSources otherSources;
   private final Revisions revisions;
   private final Dice dice;
 
-  /** The shares are those of all mentions that have the hot name, and that name the giant. */
-  public Schedule(long seed, Calendar calendar, double hotNameShare, double giantShare) {
+  public Schedule(Recipe recipe, Calendar calendar) {
+    long seed = recipe.seed();
+    double hotNameShare = recipe.hotNameShare();
+    double giantShare = recipe.giantShare();
     double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
-    World world = new World(seed, Casting.circles(ordinary));
+    World world = new World(seed, Casting.circles(ordinary), recipe.profile().isVaried());
+    otherSources = new OtherSources(world, recipe.profile());
     this.calendar = calendar;
     double cast = 1 - 1.0 / BLOCK; // Revisions take the rest.
     casting = new Casting(world, calendar, hotNameShare / cast, giantShare / cast);
@@ -38,7 +43,10 @@ public final class Schedule {
       for (next = start; next < Math.min(end, to); ) {
         Filing filing = next == place ? revisions.filing(day, block, next).orElse(null) : null;
         if (filing == null) {
-          filing = casting.filing(next).cutTo((next < place ? Math.min(place, end) : end) - next);
+          filing =
+              otherSources
+                  .recast(casting.filing(next))
+                  .cutTo((next < place ? Math.min(place, end) : end) - next);
         }
         next = filing.end();
         if (next > from) {

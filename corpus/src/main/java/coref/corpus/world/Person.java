@@ -74,7 +74,7 @@ public final class Person implements TrueEntity {
 
   private Word familyName(Naming naming, boolean woman, int date) {
     if (woman && naming.changesInMarriage() && hasMarried(date)) {
-      return naming.family(dice.about("married name"), true);
+      return drawFamilyName(naming, dice.about("married name"), true);
     }
     boolean own =
         !isFamily()
@@ -83,7 +83,16 @@ public final class Person implements TrueEntity {
     if (!own && circle.mariaOkafor() >= 0) {
       return Word.of("Okafor");
     }
-    return naming.family((own ? this : head()).namesake().about("family"), woman);
+    return drawFamilyName(naming, (own ? this : head()).namesake().about("family"), woman);
+  }
+
+  /** In the United States, three people in five have none of the thousand commonest names. */
+  private Word drawFamilyName(Naming naming, Dice choice, boolean woman) {
+    if (circle.world.rareNames() && !naming.familyFirst() && choice.chance(0.6)) {
+      String name = RareWords.draw(choice, 6_000_000, 1000);
+      return Word.of(Character.toUpperCase(name.charAt(0)) + name.substring(1));
+    }
+    return naming.family(choice, woman);
   }
 
   private boolean hasMarried(int date) {

@@ -6,8 +6,9 @@ import coref.corpus.world.Circle.Kind;
  * All the circles under one seed.
  *
  * @param circles how many ordinary circles the base draws on. Days add more, with higher numbers
+ * @param rareNames whether many family names come from a tail of millions, as real ones do
  */
-public record World(long seed, long circles) {
+public record World(long seed, long circles, boolean rareNames) {
   private static final int CIRCLES_AN_AGENT = 5000;
 
   public Circle circle(Kind kind, long number) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * square of a sample, so a small one shows what the whole world has.
  */
 class WorldTest {
-  private static final World WORLD = new World(1, 125_000_000);
+  private static final World WORLD = new World(1, 125_000_000, false);
   private static final double ENTITIES = 500e6;
   private static final int SAMPLE = Integer.getInteger("sample", 300_000);
   private static final int DATE = Years.LAST_DAY;
