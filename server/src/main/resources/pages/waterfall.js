@@ -8,6 +8,7 @@ const CAPTIONS = new Map([
   ["name", ["Name", "A rare name counts for more"]],
   ["name_suffix", ["Suffix or legal form"]],
   ["attributes_and_context", ["Shared details", "Addresses, associates, context"]],
+  ["documents", ["Same document", "Named again, or named otherwise"]],
   ["spread", ["Spread", "Some matches are chance"]],
   ["decisions", ["Analysts' decisions", "They outweigh all evidence"]],
 ]);

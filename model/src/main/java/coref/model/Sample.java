@@ -89,7 +89,7 @@ public final class Sample {
       context = context.substring(0, MOST_CONTEXT);
     }
     return new Mention(
-        mention.id(), null, mention.type(), mention.name(), mention.attrs(), context);
+        mention.id(), mention.doc(), mention.type(), mention.name(), mention.attrs(), context);
   }
 
   /** Adds the sample of a disjoint share, as written by {@link #toBytes}. */

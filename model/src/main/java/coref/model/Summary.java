@@ -1,6 +1,7 @@
 package coref.model;
 
 import coref.model.factors.Circumstances;
+import coref.model.factors.Documents;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
 import coref.model.factors.Slot;
@@ -22,15 +23,16 @@ import java.util.Map;
  *
  * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
  * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link Slot} for each thing that
- * an entity has one of, and its {@link Circumstances}; and of any {@link Ties}. docs/model.md gives
- * the reasons.
+ * an entity has one of, and its {@link Circumstances}; and of any {@link Documents} and {@link
+ * Ties}. docs/model.md gives the reasons.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
   private static final int TRAITS = Trait.ALL.size();
-  private static final int TIED = 2 << TRAITS;
+  private static final int DOCUMENTED = 2 << TRAITS;
+  private static final int TIED = 4 << TRAITS;
 
   /** By trait; null where no mention ever gave one. */
   private final Slot[] slots = new Slot[TRAITS];
@@ -45,6 +47,9 @@ public final class Summary {
 
   /** Null unless an analyst has decided on one of the mentions. */
   private Ties ties;
+
+  /** Null unless one of the mentions is in a document that counts. */
+  private Documents documents;
 
   private long size;
   private long score;
@@ -79,6 +84,7 @@ public final class Summary {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
     }
+    summary.documents = Documents.of(features, weights);
     return summary;
   }
 
@@ -107,6 +113,7 @@ public final class Summary {
     }
     terms.put("attributes_and_context", circumstances.shared());
     terms.put("spread", circumstances.spread());
+    terms.put("documents", documented());
     terms.put("decisions", decided());
     return terms;
   }
@@ -137,6 +144,7 @@ public final class Summary {
       weights = other.weights;
       sources = null;
       Arrays.fill(slots, null);
+      documents = null;
     } else if (!sameType(other)) {
       throw new IllegalArgumentException("A person and a company cannot be one entity");
     }
@@ -179,6 +187,7 @@ public final class Summary {
         circumstances.scoreWith(other.circumstances, 1)
             - circumstances.score()
             - other.circumstances.score();
+    gain += documentedWith(other, 1) - documented() - other.documented();
     long hope = gain;
     for (int t = 0; t < TRAITS; t++) {
       hope += has(t) && other.has(t) ? slots[t].gainAtBest(other.slots[t]) : 0;
@@ -211,6 +220,10 @@ public final class Summary {
       Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
     }
     circumstances.add(other.circumstances, sign);
+    if (other.documents != null) {
+      documents = documents == null ? new Documents() : documents;
+      documents.add(other.documents, sign);
+    }
     if (other.ties != null) {
       ties = ties == null ? new Ties() : ties;
       ties.add(other.ties, sign);
@@ -227,7 +240,7 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score = prior(size, sources) + circumstances.score() + decided();
+    score = prior(size, sources) + circumstances.score() + documented() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -241,6 +254,7 @@ public final class Summary {
     SourceCounts mixed = sourcesWith(other, sign);
     Weights commonest = mixed == null ? weights : mixed.commonest();
     long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
+    sum += documentedWith(other, sign);
     sum +=
         ties == null || other.ties == null
             ? decided() + other.decided()
@@ -254,6 +268,16 @@ public final class Summary {
       }
     }
     return sum;
+  }
+
+  private long documented() {
+    return documents == null ? 0 : documents.score();
+  }
+
+  private long documentedWith(Summary other, int sign) {
+    return documents == null || other.documents == null
+        ? documented() + other.documented()
+        : documents.scoreWith(other.documents, sign);
   }
 
   private long decided() {
@@ -294,7 +318,8 @@ public final class Summary {
    * its entity, and with few others. Mentions of different types share none.
    */
   public long[] keys() {
-    return keySource().all();
+    long[] keys = keySource().all();
+    return documents == null ? keys : documents.addKey(keys, leader(Trait.NAME));
   }
 
   /** Of a single mention: the hash of its name, alike for the usual ways to write one name. */
@@ -321,8 +346,9 @@ public final class Summary {
   }
 
   /**
-   * The size; a bit for the type and one for each trait that is given and one for ties; the
-   * circumstances; the sources; the ties; the slots. Equal sets write equal bytes.
+   * The size; a bit for the type, one for each trait that is given, one for documents and one for
+   * ties; the circumstances; the sources; the documents; the ties; the slots. Equal sets write
+   * equal bytes.
    */
   public void writeTo(ByteWriter out) {
     writeTo(out, null);
@@ -351,11 +377,16 @@ public final class Summary {
     for (int t = 0; t < TRAITS; t++) {
       flags |= has(t) ? 2 << t : 0;
     }
+    boolean documented = documents != null && !documents.isEmpty();
+    flags |= documented ? DOCUMENTED : 0;
     boolean tied = ties != null && !ties.isEmpty();
     circumstances.writeTo(
         out.varint(flags | (tied ? TIED : 0)), whole == null ? null : whole.circumstances);
     if (sources != null) {
       sources.writeTo(out);
+    }
+    if (documented) {
+      documents.writeTo(out, whole == null ? null : whole.documents);
     }
     if (tied) {
       ties.writeTo(out);
@@ -381,6 +412,9 @@ public final class Summary {
     Weights weights = sources == null ? bySource.get(0) : sources.commonest();
     Summary summary = new Summary(weights, size, circumstances);
     summary.sources = sources;
+    if ((flags & DOCUMENTED) != 0) {
+      summary.documents = Documents.read(in, whole == null ? null : whole.documents);
+    }
     summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {

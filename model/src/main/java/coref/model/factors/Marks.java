@@ -22,6 +22,11 @@ public final class Marks {
   /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
   public static final long ANY_SERIES = Hashes.of("\0series");
 
+  /** List the bonus and the penalty of {@link Documents}. */
+  public static final long SAME_IN_DOCUMENT = Hashes.of("\0same in document");
+
+  public static final long OTHER_IN_DOCUMENT = Hashes.of("\0other in document");
+
   /** With this many strangers a slip away, a near identifier is no evidence at all. */
   public static final double CROWDED = 2;
 

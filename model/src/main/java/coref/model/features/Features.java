@@ -14,6 +14,7 @@ import java.util.Set;
  * @param birthDate as yyyy, yyyymm or yyyymmdd
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
+ * @param document of a person only: a company may be in millions, which its summary would list
  */
 public record Features(
     Name name,
@@ -21,7 +22,8 @@ public record Features(
     String birthDate,
     String identifier,
     String gender,
-    List<Field> fields) {
+    List<Field> fields,
+    String document) {
   private static final int MOST_FIELDS = 48;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
@@ -67,7 +69,8 @@ public record Features(
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
         identifier,
         gender,
-        fields);
+        fields,
+        person ? mention.doc() : null);
   }
 
   static boolean isBlank(String value) {

@@ -76,6 +76,7 @@ public final class Fit {
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
     Series.list(observations, population, census.rarities());
     Namesakes.list(entities, population, soFar);
+    DocumentFit.list(observations, population, soFar);
     Vocabulary vocabulary = VocabularyFit.estimate(entities, soFar);
     List<Noise> noise = NoiseFit.estimate(observations, examples, vocabulary, soFar);
     return new Weights(person, strangers, against, noise, census.rarities(), fields);
