@@ -1,13 +1,25 @@
 package coref.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskReserveTest {
+  @Test
+  void aGuardedStreamWritesNothingToADiskWithoutRoom(@TempDir Path folder) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    DiskReserve.guard(folder, file).write(new byte[10]);
+    // Java reports no usable space for a folder that does not exist.
+    assertThatThrownBy(() -> DiskReserve.guard(folder.resolve("full"), file).write(new byte[10]))
+        .hasMessageContaining("kept in reserve");
+    assertThat(file.size()).isEqualTo(10);
+  }
+
   @Test
   void aFileThatWouldFitButTakeTheLastOfTheDiskIsRefused(@TempDir Path folder) throws IOException {
     DiskReserve.require(folder, 1 << 20);

@@ -73,6 +73,17 @@ final class OldEntitiesTest {
     assertThat(shareSplit(one -> one.gainOfJoining() < -MARGIN)).isGreaterThan(0.5);
   }
 
+  @Test
+  void aRefitLetsOldEntitiesLookForCandidatesThoughNoMentionIsNew() {
+    try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
+      resolver.resolve(source(new People(2).mentions("m", 11_000, 2500)));
+      long pairs = resolver.totals().get(Counts.PAIRS);
+      resolver.advance(source(List.of()), true);
+      resolver.resolve(source(List.of()));
+      assertThat(resolver.totals().get(Counts.PAIRS)).isGreaterThan(pairs);
+    }
+  }
+
   /** The search is a heuristic, so it need not find every split. */
   private static double shareSplit(Predicate<Case> wanted) {
     Random random = new Random(1);

@@ -10,11 +10,13 @@ import coref.inference.stage.Table;
 import coref.model.Mention;
 import coref.store.answers.SnapshotReader.Hit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +128,41 @@ class SearchTest {
     List<Hit> hits = corpus.publish().search(new NameQuery("Okafor", null, Map.of(), 1)).join();
     assertThat(hits.get(0).entity().attrs())
         .isEqualTo(Map.of("birth_date", "19/04/1971", "share_class", "B"));
+  }
+
+  @Test
+  void aShortPageHasTheClosestNameAndAmongEqualsTheLargestEntity() {
+    List<String> middle = List.of("Ada", "Bea", "Cleo", "Dora", "Edith", "Fay", "Gwen", "Hope");
+    for (int i = 0; i < middle.size(); i++) {
+      repeat(i == 4 ? 40 : 1, i + 1, "Maria " + middle.get(i) + " Okafor");
+    }
+    NameQuery one = new NameQuery("Maria Okafor", null, Map.of(), 1);
+    assertThat(corpus.publish().search(one).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Maria Edith Okafor");
+    add(20, "Maria Z Okafor", Map.of());
+    assertThat(corpus.publish().search(one).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Maria Z Okafor");
+  }
+
+  @Test
+  void everyDifferenceLowersAScore() {
+    SearchName asked = SearchName.of("Maria Ada Okafor");
+    List<Integer> scores =
+        Stream.of("Maria Ada Okafor", "Maria A Okafor", "Maria A Okafro", "Dr Maria A Okafro")
+            .map(name -> asked.score(SearchName.of(name)))
+            .toList();
+    assertThat(scores).doesNotHaveDuplicates().isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  @Test
+  void aVeryLongNameIsShownByItsBeginning() {
+    String name = "Okafor " + "x".repeat(400);
+    add(1, name, Map.of());
+    assertThat(corpus.publish().search(new NameQuery(name, null, Map.of(), 1)).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly(name.substring(0, Contribution.MAX_SPELLING));
   }
 
   private static List<String> typos(String name) {

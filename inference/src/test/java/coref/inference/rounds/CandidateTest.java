@@ -1,0 +1,20 @@
+package coref.inference.rounds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CandidateTest {
+  @Test
+  void rareKeysOutvoteCommonOnesAndComeFirstInWhateverOrderTheyArrive() {
+    List<Pair> pairs = new ArrayList<>();
+    pairs.add(new Pair(30, 400, new long[] {1, 2, 3}));
+    pairs.add(new Pair(21, 4, new long[] {2}));
+    pairs.add(new Pair(20, 4, new long[] {1, 2}));
+    List<Candidate> best = Candidate.best(pairs);
+    assertThat(best).map(Candidate::entity).containsExactly(2L, 1L);
+    assertThat(best.get(0).keys()).containsExactly(20, 21, 30);
+  }
+}
