@@ -35,6 +35,8 @@ and some throwaway prototypes from before this repository.
 - [Decisions that hold by construction](decisions.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
+- [Reading a huge entity in bounded memory](reading-huge-entities.md)
+- [Wrong answers that a new user met](wrong-answers.md)
 - [Pages without a build tool](pages-without-a-build.md)
 - [Reading CSV and Parquet](tables-in.md)
 - [A feed of changes that rides on the directory](the-feed-of-changes.md)
@@ -87,6 +89,7 @@ and some throwaway prototypes from before this repository.
 
 **Testing and measuring**
 
+- [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
