@@ -56,7 +56,10 @@ final class SparkConnection {
     try {
       spark = new JavaSparkContext(conf);
     } catch (Exception e) { // Scala throws checked exceptions without declaring them.
-      throw new IOException(cannotStart(address, e), e);
+      throw new IOException(cannotStart(address, reason(e)), e);
+    }
+    if (spark.sc().isStopped()) {
+      throw new IOException(cannotStart(address, "the master did not accept it"));
     }
     try {
       requireSupported(spark.version());
@@ -67,8 +70,7 @@ final class SparkConnection {
     return spark;
   }
 
-  private static String cannotStart(String master, Exception failure) {
-    String reason = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+  private static String cannotStart(String master, String reason) {
     String advice =
         master.startsWith(STANDALONE)
             ? " A master accepts only a driver of its own version, with its spark.authenticate"

@@ -83,6 +83,29 @@ final class DecisionsTest {
   }
 
   @Test
+  void anEntityOfTwoPeopleIsTheOneSuspect() {
+    add("g", 21, "Maria Okafor", MARIA);
+    add("w", 20, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
+    add("h", 300, "Tomas Lindqvist", Map.of("identifier", "58203716"));
+    epoch(false);
+    assertThat(resolver.suspects(20)).isEmpty();
+
+    // A chain of decisions forces the two people together.
+    for (int i = 0; i < 20; i++) {
+      make(SAME, "g" + i, "w" + i);
+      make(SAME, "w" + i, "g" + (i + 1));
+    }
+    epoch(false);
+    assertThat(resolver.suspects(20))
+        .singleElement()
+        .satisfies(
+            suspect -> {
+              assertThat(suspect.entity()).isEqualTo(entityOf.get("g0"));
+              assertThat(suspect.names()).containsExactly("Maria Okafor", "Wei Dorsen");
+            });
+  }
+
+  @Test
   void aSealedMentionLeavesItsGiantForAStrangerAndComesBackWhenThatIsRevoked() {
     add("g", 300, "Maria Okafor", MARIA);
     add("s", 1, "Wei Dorsen", Map.of());
