@@ -1,5 +1,6 @@
 package coref.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.Listing;
 import coref.cluster.node.LocalCluster.Plan;
@@ -66,15 +67,23 @@ final class ClusterUpCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns when every node serves. A cluster that was down and does not come up is stopped. */
+  /**
+   * Returns when every node serves. A cluster that was down and does not come up is stopped, unless
+   * it is upgrading: that would begin again.
+   */
   static Listing up(LocalCluster cluster, Plan plan) throws IOException, InterruptedException {
     cluster.plan(plan);
     boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
     try {
       Listing listing = cluster.start(List.of(Main.class.getName(), "node", "--config"));
-      cluster.await(ClusterUpCommand::serves, PATIENCE);
+      cluster.await(node -> probe(node) == Readiness.SERVING, PATIENCE);
       return listing;
     } catch (IOException e) {
+      if (cluster.nodes().stream().anyMatch(node -> probe(node) == Readiness.UPGRADING)) {
+        throw new IOException(
+            "The nodes are still upgrading their data, and go on with it. `coref status` says when they are done.",
+            e);
+      }
       if (wasDown) {
         cluster.stop();
       }
@@ -82,7 +91,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean serves(NodeConfig node) {
+  private enum Readiness {
+    SERVING,
+    UPGRADING,
+    NOT_READY
+  }
+
+  private static Readiness probe(NodeConfig node) {
     try {
       var request = (HttpURLConnection) URI.create(node.url() + "/readyz").toURL().openConnection();
       request.setConnectTimeout(PROBE_MILLIS);
@@ -95,10 +110,19 @@ final class ClusterUpCommand implements Callable<Integer> {
         secure.setHostnameVerifier((host, session) -> host.equals(node.address().host()));
       }
       int status = request.getResponseCode();
+      boolean upgrading =
+          status == HttpURLConnection.HTTP_UNAVAILABLE
+              && new ObjectMapper()
+                  .readTree(request.getErrorStream())
+                  .path("upgrading")
+                  .asBoolean();
       request.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
+      if (status == HttpURLConnection.HTTP_OK) {
+        return Readiness.SERVING;
+      }
+      return upgrading ? Readiness.UPGRADING : Readiness.NOT_READY;
     } catch (IOException | GeneralSecurityException e) {
-      return false;
+      return Readiness.NOT_READY;
     }
   }
 }

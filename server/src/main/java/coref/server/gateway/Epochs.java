@@ -120,7 +120,8 @@ final class Epochs implements AutoCloseable {
       throw snapshot.epoch() < lastSeen().epoch()
           ? gone(snapshot.epoch())
           : Problem.unavailable(
-              "The data is being upgraded to this version of coref, and queries wait for that. Ingest and export go on.");
+                  "The data is being upgraded to this version of coref, and queries wait for that. Ingest and export go on.")
+              .member("upgrading", true);
     }
   }
 

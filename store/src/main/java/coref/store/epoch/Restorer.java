@@ -126,9 +126,9 @@ final class Restorer {
 
   /** A pass takes about a slice's worth for each shard. All decisions go to one shard. */
   private void load(ExportFile kind) throws IOException {
-    int perShard = (int) Math.max(1, settings.sliceMentions() / CHUNK_MENTIONS);
     int shards = kind == ExportFile.DECISIONS ? 1 : empty.sharding().shards();
-    Deque<List<Chunk>> groups = new ArrayDeque<>(groupsOf(chunks(kind.label()), perShard * shards));
+    int atOnce = (int) Math.max(1, settings.sliceMentions() * shards / CHUNK_MENTIONS);
+    Deque<List<Chunk>> groups = new ArrayDeque<>(groupsOf(chunks(kind.label()), atOnce));
     while (!groups.isEmpty()) {
       List<Chunk> group = groups.pop();
       try {
