@@ -47,6 +47,11 @@ function findings({ snapshot, epochs, nodes, storage, distributor }) {
     "danger",
     `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
   );
+  note(
+    snapshot.quarantined,
+    "warning",
+    `${count(snapshot.quarantined, "mention")} in quarantine, since epochs failed on them: see /v1/quarantine.`,
+  );
   if (nodes) {
     const down = nodes.filter(({ live }) => !live).map(({ id }) => id);
     const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);

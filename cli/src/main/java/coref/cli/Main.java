@@ -30,6 +30,7 @@ public final class Main {
           IngestCommand.class,
           SearchCommand.class,
           StatusCommand.class,
+          QuarantineCommand.class,
           ExportCommand.class,
           RestoreCommand.class,
           TokenCommand.class,

@@ -42,9 +42,15 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String describe(JsonNode snapshot, String state) {
-    return "Epoch %s: %s mentions in %s entities, %s."
+    long quarantined = snapshot.path("quarantined").asLong();
+    String warning = " %d in quarantine, since epochs failed on them: see coref quarantine.";
+    return "Epoch %s: %s mentions in %s entities, %s.%s"
         .formatted(
-            snapshot.path("epoch"), snapshot.path("mentions"), snapshot.path("entities"), state);
+            snapshot.path("epoch"),
+            snapshot.path("mentions"),
+            snapshot.path("entities"),
+            state,
+            quarantined == 0 ? "" : warning.formatted(quarantined));
   }
 
   static void print(JsonNode status, PrintWriter out) {

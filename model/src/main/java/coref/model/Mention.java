@@ -23,6 +23,8 @@ public record Mention(
     long revision,
     Map<String, String> extra) {
 
+  private static final String PLACEHOLDER_NAME = "(quarantined)";
+
   /** Mentions of different types never share an entity. */
   public enum Type {
     PERSON,
@@ -43,6 +45,18 @@ public record Mention(
   public Mention(
       String id, String doc, Type type, String name, Map<String, String> attrs, String context) {
     this(id, doc, type, name, attrs, context, 0, Map.of());
+  }
+
+  /**
+   * What is resolved in place of a mention whose text must not be read. It is evidence of nothing.
+   * No client can send one, since its id is empty.
+   */
+  public static Mention placeholder(Type type) {
+    return new Mention("", null, type, PLACEHOLDER_NAME, Map.of(), null);
+  }
+
+  public boolean isPlaceholder() {
+    return id.isEmpty() && name.equals(PLACEHOLDER_NAME);
   }
 
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */

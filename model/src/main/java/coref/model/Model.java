@@ -113,7 +113,9 @@ public final class Model {
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
-    return Summary.of(Features.of(mention), weights(mention.type()), sources.of(mention), common);
+    Summary summary =
+        Summary.of(Features.of(mention), weights(mention.type()), sources.of(mention), common);
+    return mention.isPlaceholder() ? summary.blanked() : summary;
   }
 
   /** False if the mention is laid out as no source's was at the fit. Many such call for a refit. */

@@ -88,6 +88,17 @@ public final class Summary {
     return summary;
   }
 
+  /** Takes a {@linkplain Mention#placeholder placeholder}'s name away, and with it all keys. */
+  Summary blanked() {
+    Arrays.fill(slots, null);
+    return this;
+  }
+
+  /** Whether it is of a placeholder, and so has not even a name. */
+  public boolean isBlank() {
+    return !has(Trait.NAME.ordinal());
+  }
+
   /** Gives a single mention the {@linkplain Decision#tie ties} of its decisions. Returns this. */
   public Summary tie(long[] ends) {
     ties = ends.length == 0 ? null : Ties.of(ends);
@@ -318,6 +329,9 @@ public final class Summary {
    * its entity, and with few others. Mentions of different types share none.
    */
   public long[] keys() {
+    if (isBlank()) {
+      return new long[0];
+    }
     long[] keys = keySource().all();
     return documents == null ? keys : documents.addKey(keys, leader(Trait.NAME));
   }

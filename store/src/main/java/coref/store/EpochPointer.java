@@ -51,6 +51,12 @@ public interface EpochPointer {
   /** How many refits were ever asked for. A manifest says how many of them it has taken up. */
   long refitRequests() throws IOException;
 
+  /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
+  void requestRetry() throws IOException;
+
+  /** How many such retries were ever asked for. A resolution says how many it has taken up. */
+  long retryRequests() throws IOException;
+
   /**
    * A number from 1 on that is higher than any returned before this call began, at any node. It
    * puts the analysts' rulings in order, which the streams of the log do not.

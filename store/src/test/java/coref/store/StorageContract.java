@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.rows.Resolution;
+import coref.inference.stage.KeyRange;
 import coref.model.Mention;
 import coref.store.EpochPointer.DeposedException;
 import java.io.IOException;
@@ -243,8 +244,17 @@ public abstract class StorageContract {
   }
 
   @Test
+  void requestsForARetryAreCountedAndOutliveARestart() throws Exception {
+    long before = storage.pointer().retryRequests();
+    storage.pointer().requestRetry();
+    storage.pointer().requestRetry();
+    reopen();
+    assertThat(storage.pointer().retryRequests()).isEqualTo(before + 2);
+  }
+
+  @Test
   void theRecordOfAttemptsOutlivesARestart() throws Exception {
-    Attempts attempts = Attempts.of(7).began();
+    Attempts attempts = Attempts.of(7).running(Share.of(Share.Kind.ISOLATED, KeyRange.ALL));
     storage.pointer().record(attempts);
     attempts = attempts.failed("IOException", "no room", 1);
     storage.pointer().record(attempts);

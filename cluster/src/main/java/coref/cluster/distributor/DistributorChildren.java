@@ -21,13 +21,22 @@ public final class DistributorChildren {
 
   private DistributorChildren() {}
 
+  private static int executorMb(NodeConfig node) {
+    return Math.max(MIN_HEAP_MB, node.memoryMb() * EXECUTOR_PERCENT / 100);
+  }
+
+  /** What one task may hold on a node like this. The rest of the heap is for copies and garbage. */
+  static long taskBytes(NodeConfig node) {
+    return ((long) executorMb(node) << 20) / 4 / node.cores();
+  }
+
   /**
    * The children of this node.
    *
    * @param candidateMain a class whose main method calls {@link Candidate#stand}
    */
   public static List<Child> of(NodeConfig node, Class<?> candidateMain) {
-    int executorMb = Math.max(MIN_HEAP_MB, node.memoryMb() * EXECUTOR_PERCENT / 100);
+    int executorMb = executorMb(node);
     // A heap that starts small is collected in full, again and again, on its way up. Less
     // inlining halves the compiler's work, which shares the core, and the code is no slower.
     List<String> executorOptions =

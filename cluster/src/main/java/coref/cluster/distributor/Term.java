@@ -82,7 +82,9 @@ final class Term {
                 retention(node),
                 IDLE_POLL,
                 BURST_WINDOW,
-                Settings.STANDARD.withFullMentions(node.backlogPerShard())));
+                Settings.STANDARD
+                    .withFullMentions(node.backlogPerShard())
+                    .withTaskBytes(DistributorChildren.taskBytes(node))));
   }
 
   private static Duration retention(NodeConfig node) {

@@ -148,6 +148,19 @@ final class ZooKeeperPointer implements EpochPointer {
   }
 
   @Override
+  public void requestRetry() throws IOException {
+    latest.read();
+    ZooKeepers.call(() -> curator.create().orSetData().forPath(Pointer.RETRIES));
+  }
+
+  /** The first request creates the znode, and each later one raises its version. */
+  @Override
+  public long retryRequests() throws IOException {
+    Stat retries = ZooKeepers.call(() -> curator.checkExists().forPath(Pointer.RETRIES));
+    return retries == null ? 0 : retries.getVersion() + 1;
+  }
+
+  @Override
   public long nextTicket() throws IOException {
     latest.read();
     return ZooKeepers.call(() -> curator.setData().forPath(Pointer.TICKETS)).getVersion();

@@ -38,7 +38,7 @@ public enum Baseline {
         placement,
         1,
         Settings.STANDARD.sliceMentions(),
-        Settings.STANDARD.mostBytes());
+        Settings.STANDARD.taskBytes());
   }
 
   public int shards(int available) {

@@ -40,7 +40,7 @@ public class BatchJob {
     this.workers = workers;
     this.models = models;
     // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
-    distributor = new Distributor(models, settings.withMostBytes(Long.MAX_VALUE / 4), model);
+    distributor = new Distributor(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
   }
 
   /** Tells the observer of each stage as it begins. */

@@ -27,14 +27,17 @@ record Locate(int generation) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Lookup lookup = new Lookup(shard, Tables.of(generation));
-    mail.each(Decisions.TO_LOCATE, (key, in) -> locate(in.string(), lookup, mail));
+    mail.each(Decisions.TO_LOCATE, (key, in) -> locate(in.string(), lookup, shard, mail));
   }
 
-  private static void locate(String id, Lookup lookup, Mail mail) {
+  private static void locate(String id, Lookup lookup, Shard shard, Mail mail) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
-    // A gateway lets no unknown mention through. Even so, one must not stop the epochs.
-    if (assignment != null) {
+    if (lookup.isQuarantined(handle)) {
+      // It stays alone. The row of ties has its decisions judged again when it is released.
+      Tied.replace(shard, handle, new long[0]);
+    } else if (assignment != null) {
+      // A gateway lets no unknown mention through. Even so, one must not stop the epochs.
       boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
       mail.post(Decisions.LOCATED, Docket.HOME)
           .string(id)

@@ -9,7 +9,6 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
-import coref.inference.stage.Workers;
 import coref.model.ByteReader;
 import coref.model.Hashes;
 import coref.model.Mention;
@@ -25,11 +24,8 @@ import java.util.function.Predicate;
  * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
  * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
  * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
- *
- * @param mostBytes how much stored text may be replaced, and so be held in memory. A short revision
- *     can replace a long body, so the size of the cut does not bound this
  */
-record Admit(int generation, long mostBytes) implements Stage {
+record Admit(int generation) implements Stage {
   /** A body with what ranks it. */
   private record Ranked(String id, long revision, byte[] json, byte[] body) {
     static final Comparator<Ranked> WINNER_FIRST =
@@ -49,22 +45,7 @@ record Admit(int generation, long mostBytes) implements Stage {
     mail.byKey(
         Channels.MENTIONS,
         ByteReader::bytes,
-        (key, group) -> {
-          if (tally.get(Counts.REPLACED_BYTES) > mostBytes) {
-            tally.add(Counts.LEFT_OUT, 1);
-          } else {
-            admitAll(key, group, shard, lookup, tally);
-          }
-        });
-  }
-
-  /** Runs the stage, and whatever follows it in the same task. */
-  static Tally runOn(Workers workers, Stage admitting) {
-    Tally tally = workers.run(admitting);
-    if (tally.get(Counts.LEFT_OUT) > 0) {
-      throw new OverflowException("revisions replace more text than a shard can hold at once");
-    }
-    return tally;
+        (key, group) -> admitAll(key, group, shard, lookup, tally));
   }
 
   /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
@@ -109,7 +90,6 @@ record Admit(int generation, long mostBytes) implements Stage {
       if (replaces) {
         shard.put(Tables.MENTIONS, handle, body);
         tally.add(Counts.COMPANIES, companies(body) - companies(stored));
-        tally.add(Counts.REPLACED_BYTES, stored.length);
         if (shard.get(Tables.CHANGES, handle) == null) {
           shard.put(Tables.CHANGES, handle, new Change(lookup.assignment(handle), held).toRow());
           tally.add(Counts.REVISED, 1);

@@ -2,15 +2,20 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
+import coref.inference.stage.MemoryBudget;
 import coref.model.ByteReader;
 import coref.model.Model;
 import coref.model.Summary;
 
 /** A new mention on its way to its first home. Its summary stays packed until it is sampled. */
 record Arrival(long handle, long nameKey, long furtherKey, byte[] summary) {
-  static Arrival of(long handle, Summary summary) {
-
-    return new Arrival(handle, summary.nameKey(), summary.furtherKey(), Part.pack(summary));
+  /** Counted against the budget until the task ends. A placeholder gets a home to itself. */
+  static Arrival held(long handle, Summary summary, MemoryBudget budget) {
+    byte[] packed = Part.pack(summary);
+    budget.reserve(packed.length);
+    return summary.isBlank()
+        ? new Arrival(handle, handle, 0, packed)
+        : new Arrival(handle, summary.nameKey(), summary.furtherKey(), packed);
   }
 
   void send(long home, Mail mail) {

@@ -35,6 +35,11 @@ record Context(
     return new Context(epoch, round, settings, models, modelAddress, generation, mode);
   }
 
+  /** For a search that ends after its first sampling, and carries the rest over. */
+  Context withoutRounds() {
+    return new Context(epoch, settings.rounds(), settings, models, modelAddress, generation, mode);
+  }
+
   Context nextRound() {
     return new Context(epoch, round + 1, settings, models, modelAddress, generation, mode);
   }

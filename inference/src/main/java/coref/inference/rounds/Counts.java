@@ -36,14 +36,15 @@ public final class Counts {
   /** Sealed mentions that were marked to be sampled again, one by one. */
   public static final String UNSEALED = "unsealed";
 
+  /** Offers that were not scored, since the two entities together would be too large to hold. */
+  public static final String OVERSIZED_OFFERS = "oversized_offers";
+
   /** The change in the number of mentions of companies. */
   static final String COMPANIES = "companies";
 
   /** Large entities with an edge that the round did not follow. */
   static final String LARGE_WAITING = "large_waiting";
 
-  static final String REPLACED_BYTES = "replaced_bytes";
-  static final String LEFT_OUT = "left_out";
   static final String RESTLESS = "restless";
   static final String PAGES_MOVED = "pages_moved";
 

@@ -40,7 +40,7 @@ final class Deciding {
     totals.add(Decisions.rule(workers, context.generation()));
     long most =
         workers.run(new Lift(context)).sums().values().stream().max(Long::compare).orElse(0L);
-    if (news > FEW && most > context.settings().mostBytes() / EXPANSION) {
+    if (news > FEW && most > context.settings().taskBytes() / EXPANSION) {
       throw new OverflowException("decisions bring " + most + " bytes of entities to one shard");
     }
     return Rounds.regroup(workers, context);

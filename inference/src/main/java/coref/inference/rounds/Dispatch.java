@@ -52,9 +52,9 @@ record Dispatch(Context context, String storedUnder) implements Stage {
         Tables.CHANGES,
         (handle, row) -> {
           Change change = Change.fromRow(row);
-          Summary summary = model.summarize(lookup.mention(handle));
+          Summary summary = model.summarize(lookup.evidence(handle));
           if (change.before() == null) {
-            departures.arrivals.add(Arrival.of(handle, summary));
+            departures.arrivals.add(Arrival.held(handle, summary, mail.budget()));
           } else {
             departures.revise(handle, former.summarize(change.replaced()), summary);
           }
@@ -65,7 +65,8 @@ record Dispatch(Context context, String storedUnder) implements Stage {
       shard.scan(
           Tables.MENTIONS,
           (handle, row) -> {
-            if (model.commonValues().differsFor(Lookup.mentionOf(row), former.commonValues())) {
+            if (!lookup.isQuarantined(handle)
+                && model.commonValues().differsFor(Lookup.mentionOf(row), former.commonValues())) {
               again.add(handle);
             }
             return true;
@@ -73,7 +74,7 @@ record Dispatch(Context context, String storedUnder) implements Stage {
     }
     for (long handle : again) {
       if (shard.get(Tables.CHANGES, handle) == null) {
-        Mention mention = lookup.mention(handle);
+        Mention mention = lookup.evidence(handle);
         departures.revise(handle, former.summarize(mention), model.summarize(mention));
       }
     }
@@ -106,7 +107,7 @@ record Dispatch(Context context, String storedUnder) implements Stage {
       if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < most) {
         Revision.place(now.entity(), handle, summary, mail);
       } else {
-        arrivals.add(Arrival.of(handle, summary));
+        arrivals.add(Arrival.held(handle, summary, mail.budget()));
       }
     }
   }

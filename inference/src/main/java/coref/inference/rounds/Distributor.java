@@ -45,21 +45,25 @@ public final class Distributor {
    */
   public Outcome advance(Pipeline workers, Resolution previous, Source source, boolean refit) {
     Fitted known = previous.model();
-    Watch watch = given != null ? null : new Watch(models, known == null ? null : known.address());
-    Tally totals = new Read(source, settings.mostBytes(), watch).runOn(workers);
+    Recovery recovery = source.recovery();
+    Watch watch =
+        given != null || recovery != null
+            ? null
+            : new Watch(models, known == null ? null : known.address());
+    Tally totals = new Read(source, settings.taskBytes(), watch).runOn(workers);
     long epoch = previous.epoch() + 1;
     State state =
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
     long atMost = previous.mentions() + totals.get(Read.READ);
     double growth = known == null ? 1 : Math.max(1, (double) atMost / known.madeFor());
-    Stage admit =
-        new Admit(previous.generation(), settings.mostBytes())
-            .then(new CountBearers(atMost, growth));
+    Stage admit = new Admit(previous.generation()).then(new CountBearers(atMost, growth));
+    if (recovery != null || previous.quarantine().mentions() > 0) {
+      admit = admit.then(new UpdateQuarantine(previous, recovery));
+    }
     // If no fit is near, mentions are summarized in the task that admits them.
-    boolean stays = known != null && !Refitting.isCheap(previous, atMost);
+    boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));
     Tally admitted =
-        Admit.runOn(
-            workers,
+        workers.run(
             stays ? admit.then(new Dispatch(context(epoch, state), known.address())) : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
@@ -74,7 +78,9 @@ public final class Distributor {
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
     }
     Fitted storedUnder = state.model();
-    state = refitting.amend(state, CountBearers.reported(admitted));
+    if (recovery == null) {
+      state = refitting.amend(state, CountBearers.reported(admitted));
+    }
     if (!stays || !state.model().equals(storedUnder)) {
       // It drops the messages of an earlier Dispatch. With no entities, none is stored otherwise.
       String former = (known == null ? state.model() : storedUnder).address();
@@ -82,15 +88,18 @@ public final class Distributor {
     }
     boolean refitted = !storedUnder.equals(known);
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
-    Slice review = refitting.review(state);
+    Slice review = recovery == null ? refitting.review(state) : null;
+    Context search = context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING);
+    boolean quarantines = recovery != null && recovery.quarantines();
     List<Tally> rounds =
-        Rounds.search(
-            workers, context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING), review);
+        Rounds.search(workers, quarantines ? search.withoutRounds() : search, review);
     rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
     state = new State(state.model(), state.generation(), score, state.refit());
-    if (given == null) {
+    if (recovery != null) {
+      state = refitting.duringRecovery(workers, state, size, epoch, recovery);
+    } else if (given == null) {
       state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
     }
 
@@ -110,7 +119,8 @@ public final class Distributor {
             restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
             size.companies(),
             previous.decisions() + totals.get(Decisions.STANDING),
-            previous.contradicted() + totals.get(Decisions.CONTRADICTED));
+            previous.contradicted() + totals.get(Decisions.CONTRADICTED),
+            UpdateQuarantine.after(previous.quarantine(), totals));
     return new Outcome(resolution, totals, rounds);
   }
 

@@ -5,6 +5,7 @@ import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
 import coref.inference.sampler.Sampler;
 import coref.inference.sampler.Tactics;
+import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.model.Model;
 import coref.model.Sample;
@@ -19,15 +20,19 @@ public final class Fitting {
   private Fitting() {}
 
   /** A first sample shows the sources. Only if there are several is each of them sampled anew. */
-  static SampleBySource survey(Workers workers) {
-    List<Sample> pooled = survey(workers, Sources.ONE).samples();
+  static SampleBySource survey(Workers workers, Tally counts) {
+    List<Sample> pooled = survey(workers, Sources.ONE, counts).samples();
     Sources sources = pooled.get(0).sources();
-    return sources.count() == 1 ? new SampleBySource(sources, pooled) : survey(workers, sources);
+    return sources.count() == 1
+        ? new SampleBySource(sources, pooled)
+        : survey(workers, sources, new Tally());
   }
 
-  private static SampleBySource survey(Workers workers, Sources sources) {
+  private static SampleBySource survey(Workers workers, Sources sources, Tally counts) {
     SampleBySource sample = new SampleBySource(sources, 1);
-    workers.run(new Survey(sources)).notes().forEach(sample::merge);
+    Tally tally = workers.run(new Survey(sources));
+    tally.notes().forEach(sample::merge);
+    tally.sums().forEach(counts::add);
     return sample;
   }
 

@@ -81,10 +81,15 @@ record Gather(Context context, Slice review) implements Stage {
     if (!remaining.isEmpty()) {
       start.add(Whole.of(remaining, owner.model()));
     }
-    Revision.placed(entity.id(), all, owner.model(), mail).forEach(p -> start.add(Whole.of(p)));
-    owner.sample(
-        new SuperEntity(entity.id(), List.of(entity), start, true, Owner.ALL_KEYS),
-        Sampler::reconsiderAll);
+    List<Part> placed = Revision.placed(entity.id(), all, owner.model(), mail);
+    placed.forEach(part -> start.add(Whole.of(part)));
+    SuperEntity group = new SuperEntity(entity.id(), List.of(entity), start, true, Owner.ALL_KEYS);
+    if (placed.stream().anyMatch(part -> part.summary().isBlank())) {
+      owner.keep(
+          group); // A mention enters the quarantine, perhaps since sampling this entity fails.
+    } else {
+      owner.sample(group, Sampler::reconsiderAll);
+    }
   }
 
   private void revisit(long id, LongPredicate probes, Owner owner) {

@@ -15,7 +15,7 @@ import coref.inference.stage.Workers;
 public record Import(Workers workers, Settings settings) {
   public void mentions(Source source) {
     send(source);
-    Admit.runOn(workers, new Admit(0, settings.mostBytes()));
+    workers.run(new Admit(0));
   }
 
   public void conflicts(Source source) {
@@ -29,7 +29,7 @@ public record Import(Workers workers, Settings settings) {
   }
 
   private void send(Source source) {
-    new Read(source, settings.mostBytes(), new CountBearers.Watch(null, null)).runOn(workers);
+    new Read(source, settings.taskBytes(), new CountBearers.Watch(null, null)).runOn(workers);
   }
 
   /** Keeps bodies as what the export says that they are. {@link Admit} would rank them again. */

@@ -57,7 +57,7 @@ record Mirror(Context context, Slice slice, boolean dispatched, boolean advancin
           if (mirrored == null
               ? turn <= last
               : replaced != null || oldTies != null || mirrored.entity() != assignment.entity()) {
-            Mention now = replaced == null || dispatched ? live.mention(handle) : replaced;
+            Mention now = replaced == null || dispatched ? live.evidence(handle) : replaced;
             long[] ties = Tied.now(shard, handle);
             if (mirrored != null) {
               Summary old = model.summarize(replaced == null ? now : replaced);

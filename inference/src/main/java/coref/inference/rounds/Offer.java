@@ -43,7 +43,8 @@ record Offer(Context context) implements Stage {
         Pair::read,
         (entity, pairs) -> {
           byte[] row = shard.get(entities, entity);
-          if (row != null) {
+          // Two entities of over half the limit cannot merge, and this is the smaller of its pairs.
+          if (row != null && row.length <= context.settings().entityBytes() / 2) {
             offers[0] += offer(entity, row, Candidate.best(pairs), mail);
           }
         });

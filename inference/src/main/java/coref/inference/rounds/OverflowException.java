@@ -7,7 +7,7 @@ package coref.inference.rounds;
 public final class OverflowException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  OverflowException(String message) {
+  public OverflowException(String message) {
     super(message);
   }
 }

@@ -5,6 +5,7 @@ import coref.inference.rounds.Refitting.Size;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Quarantine;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Pipeline;
@@ -61,7 +62,8 @@ public final class Rebuild {
    */
   public Resolution run(Resolution previous, Model model) {
     int generation = 1 - previous.generation();
-    Tally counts = passes.run(workers -> count(workers, generation));
+    long retryRequests = previous.quarantine().retryRequests();
+    Tally counts = passes.run(workers -> count(workers, generation, retryRequests));
     Size size = new Size(counts.get(Counts.ADDED), counts.get(Counts.COMPANIES));
     if (size.mentions() == 0) {
       return Resolution.EMPTY;
@@ -77,17 +79,17 @@ public final class Rebuild {
             fitted.address(),
             generation,
             Context.Mode.RESCORING);
-    Resolution empty = resolution(context, fitted, refit, counts, new Tally());
+    Resolution empty = resolution(context, fitted, refit, counts, new Tally(), retryRequests);
     Tally built = buildSlices(context, empty, counts.get(Recount.SHARDS));
     if (built.get(Resummarize.SUMMARIZED) != size.mentions()) {
       throw new IncompleteRecordException(size.mentions(), built.get(Resummarize.SUMMARIZED));
     }
     passes.run(workers -> workers.run(new Discard(previous.generation())));
-    return resolution(context, fitted, refit, counts, built);
+    return resolution(context, fitted, refit, counts, built, retryRequests);
   }
 
-  private static Tally count(Workers workers, int generation) {
-    Tally counts = workers.run(new Discard(generation).then(new Recount()));
+  private static Tally count(Workers workers, int generation, long retryRequests) {
+    Tally counts = workers.run(new Discard(generation).then(new Recount(retryRequests)));
     counts.add(Decisions.rebuild(workers));
     return counts;
   }
@@ -99,7 +101,7 @@ public final class Rebuild {
         && given.version().equals(previous.model().version())) {
       return previous.model();
     }
-    Model model = given == null ? Fitting.fit(Fitting.survey(workers)) : given;
+    Model model = given == null ? Fitting.fit(Fitting.survey(workers, new Tally())) : given;
     return new Fitted(
         model.version(),
         models.save(model),
@@ -140,7 +142,7 @@ public final class Rebuild {
   }
 
   private static Resolution resolution(
-      Context context, Fitted model, Refit refit, Tally counts, Tally built) {
+      Context context, Fitted model, Refit refit, Tally counts, Tally built, long retryRequests) {
     return new Resolution(
         context.epoch(),
         counts.get(Counts.ADDED),
@@ -154,6 +156,7 @@ public final class Rebuild {
         counts.get(Counts.ADDED),
         counts.get(Counts.COMPANIES),
         counts.get(Decisions.STANDING),
-        counts.get(Decisions.CONTRADICTED));
+        counts.get(Decisions.CONTRADICTED),
+        UpdateQuarantine.after(new Quarantine(0, 0, retryRequests), counts));
   }
 }

@@ -1,6 +1,8 @@
 package coref.inference.rounds;
 
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Tables;
+import coref.inference.stage.KeyRange;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
@@ -11,7 +13,7 @@ import coref.model.ByteReader;
 import coref.model.Mention;
 
 /** Counts what the record holds. Ordinary epochs keep these counts by adding their changes. */
-record Recount() implements Stage {
+record Recount(long retryRequests) implements Stage {
   static final String SHARDS = "shards";
 
   @Override
@@ -29,6 +31,9 @@ record Recount() implements Stage {
     tally.add(Counts.ADDED, mentions[0]);
     tally.add(Counts.COMPANIES, companies[0]);
     tally.add(Counts.CONFLICTS, count(shard, Tables.CONFLICTS));
+    tally.add(UpdateQuarantine.MENTIONS, count(shard, Tables.QUARANTINE));
+    Quarantined.forEachPending(
+        shard, KeyRange.ALL, retryRequests, handle -> tally.add(UpdateQuarantine.PENDING, 1));
     tally.add(Counts.RESTLESS, count(shard, Tables.RESTLESS));
   }
 

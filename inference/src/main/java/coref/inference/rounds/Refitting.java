@@ -5,6 +5,7 @@ import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
+import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.model.CommonValues;
 import coref.model.Model;
@@ -50,6 +51,7 @@ final class Refitting {
   private static final double LULL = 0.01;
 
   private static final int QUIET_EPOCHS = 2;
+
   private static final Refit TRYING = new Refit(Phase.TRYING, null, null, 0);
   private static final Refit FITTING = new Refit(Phase.FITTING, null, null, 0);
 
@@ -61,6 +63,8 @@ final class Refitting {
 
   /** The corpus that it sees. */
   private Size surveyed;
+
+  private long surveyedBytes;
 
   /** A corpus's mentions, and how many of them are of companies. */
   record Size(long mentions, long companies) {
@@ -194,13 +198,37 @@ final class Refitting {
       state = judge(state);
     }
     if (advancing && state.is(Phase.FITTING) && hasFitted(workers, state, size, added)) {
-      long perSlice = settings.sliceMentions() * workers.sharding().shards();
-      Slice first = new Slice(0, Math.toIntExact((size.mentions + perSlice - 1) / perSlice));
+      Slice first = new Slice(0, slices(size, workers.sharding().shards()));
       state = state.with(new Refit(Phase.RESCORING, save(takeTrial().model(), surveyed), first, 0));
     }
     return state.is(Phase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)
         : state;
+  }
+
+  /** So many that none has too many mentions for a shard, or too many bytes. */
+  private int slices(Size size, int shards) {
+    long perSlice = settings.sliceMentions() * shards;
+    long byCount = (size.mentions + perSlice - 1) / perSlice;
+    long byBytes = 1 + surveyedBytes / shards / settings.textBytes();
+    return Math.toIntExact(Math.max(byCount, byBytes));
+  }
+
+  /** Takes the place of {@link #afterSearch}: the refit stands still, or is given up. */
+  State duringRecovery(Workers workers, State state, Size size, long epoch, Recovery recovery) {
+    if (recovery.action() == Recovery.Action.ABANDON_REFIT) {
+      // The model counts as tried on this corpus, or the same refit would be due again at once.
+      Fitted old = state.model;
+      Fitted tried =
+          new Fitted(
+              old.version(),
+              old.address(),
+              size.mentions,
+              size.companies,
+              Math.min(old.madeFor(), size.mentions));
+      return giveUp(workers, new State(tried, state.generation, state.score, state.refit));
+    }
+    return state.is(Phase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
   }
 
   private State giveUp(Workers workers, State state) {
@@ -212,7 +240,7 @@ final class Refitting {
   }
 
   private static SampleBySource survey(Workers workers, boolean loading) {
-    SampleBySource sample = Fitting.survey(workers);
+    SampleBySource sample = Fitting.survey(workers, new Tally());
     sample.samples().forEach(own -> own.extrapolate(loading ? AHEAD : 1));
     return sample;
   }
@@ -237,8 +265,10 @@ final class Refitting {
   private boolean hasFitted(Workers workers, State state, Size size, long added) {
     if (fitting == null) {
       Model old = models.load(state.model.address());
-      SampleBySource sample = Fitting.survey(workers);
+      Tally survey = new Tally();
+      SampleBySource sample = Fitting.survey(workers, survey);
       surveyed = size;
+      surveyedBytes = survey.get(Survey.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> Trial.of(old, sample));
     }
     return added == 0 || fitting.isDone();

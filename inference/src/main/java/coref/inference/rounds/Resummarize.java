@@ -42,6 +42,7 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
   /** Returns the first handle that was left for another pass, or {@link Ids#NONE}. */
   private long summarize(long start, Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
+    Lookup lookup = new Lookup(shard, context.tables());
     Bundles bundles = new Bundles(context, shard, mail);
     long maxMentions = (long) (SLACK * context.settings().sliceMentions());
     long first = slice.first(Long.MAX_VALUE);
@@ -60,7 +61,7 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
           if (body == null) {
             return true;
           }
-          if (mentions[0] >= maxMentions || bytes[0] >= context.settings().mostBytes()) {
+          if (mentions[0] >= maxMentions || bytes[0] >= context.settings().textBytes()) {
             next[0] = handle;
             return false;
           }
@@ -68,7 +69,9 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
           bytes[0] += body.length;
           shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
           bundles.add(
-              entity, handle, model.summarize(Lookup.mentionOf(body)).tie(Tied.now(shard, handle)));
+              entity,
+              handle,
+              model.summarize(lookup.evidence(handle)).tie(Tied.now(shard, handle)));
           return true;
         });
     bundles.flush();

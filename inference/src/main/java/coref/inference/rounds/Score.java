@@ -73,9 +73,19 @@ record Score(Context context) implements Stage {
         Offer.Copy::read,
         (host, copies) -> {
           // It is gone if two keys shared a row of the index, and one named a retired entity.
-          StoredEntity stored = context.load(host, shard, model);
-          if (stored != null) {
-            edges[0] += score(new Side(stored, model), copies, mail, effort);
+          byte[] row = shard.get(context.tables().entities(), host);
+          if (row == null) {
+            return;
+          }
+          int offered = copies.size();
+          long room = context.settings().entityBytes() - row.length;
+          if (copies.removeIf(copy -> copy.row().length > room)) {
+            tally.add(Counts.OVERSIZED_OFFERS, offered - copies.size());
+          }
+          if (!copies.isEmpty()) {
+            edges[0] +=
+                score(
+                    new Side(context.entity(host, row, model), model), copies, room, mail, effort);
           }
         });
     tally.add(Counts.EDGES, edges[0]);
@@ -83,10 +93,11 @@ record Score(Context context) implements Stage {
   }
 
   /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
-  private int score(Side ours, List<Offer.Copy> copies, Mail mail, Effort effort) {
+  private int score(
+      Side ours, List<Offer.Copy> copies, long roomInEntity, Mail mail, Effort effort) {
     long host = ours.entity.id();
     List<Edge> edges = new ArrayList<>();
-    long room = VISITOR_BYTES;
+    long room = Math.min(VISITOR_BYTES, roomInEntity);
     copies.sort(Comparator.comparingLong(Offer.Copy::entity));
     for (Offer.Copy copy : copies) {
       Side theirs = new Side(context.entity(copy.entity(), copy.row(), ours.model), ours.model);

@@ -9,8 +9,7 @@ import java.io.Serializable;
  * @param rounds the most rounds in one epoch; what is left then is carried to the next
  * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
  * @param fullMentions how many mentions a shard takes in an epoch of a load
- * @param mostBytes how much text a shard may take in beyond its share; see {@link
- *     OverflowException}
+ * @param taskBytes how much one task may hold in memory; see {@link OverflowException}
  */
 public record Settings(
     long seed,
@@ -19,11 +18,17 @@ public record Settings(
     int rounds,
     long sliceMentions,
     long fullMentions,
-    long mostBytes)
+    long taskBytes)
     implements Serializable {
 
+  /** Sampling an entity takes about so many times the bytes of its row. */
+  private static final int ENTITY_EXPANSION = 8;
+
+  /** Summaries, their copies and their terms take at worst about so many times the text's bytes. */
+  private static final int TEXT_EXPANSION = 16;
+
   public static final Settings STANDARD =
-      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 50_000, 64 << 20);
+      new Settings(0, Tactics.STANDARD, Placement.EDGES, 12, 50_000, 512 << 20);
 
   /** With epochs of any size. */
   public Settings(
@@ -32,8 +37,8 @@ public record Settings(
       Placement placement,
       int rounds,
       long sliceMentions,
-      long mostBytes) {
-    this(seed, tactics, placement, rounds, sliceMentions, Integer.MAX_VALUE, mostBytes);
+      long taskBytes) {
+    this(seed, tactics, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
   }
 
   /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
@@ -56,19 +61,29 @@ public record Settings(
     return 1 + (int) (mentions / (1.25 * fullMentions * shards));
   }
 
+  /** An entity of this size accepts no more mentions, since a task has to unpack it whole. */
+  public long entityBytes() {
+    return taskBytes / ENTITY_EXPANSION;
+  }
+
+  /** How much stored text one task may summarize, in a slice of a refit or of a rebuild. */
+  public long textBytes() {
+    return taskBytes / TEXT_EXPANSION;
+  }
+
   public Settings withFullMentions(long fullMentions) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
   public Settings withSliceMentions(long sliceMentions) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
-  public Settings withMostBytes(long mostBytes) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
+  public Settings withTaskBytes(long taskBytes) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
   public Settings withSeed(long seed) {
-    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, mostBytes);
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 }

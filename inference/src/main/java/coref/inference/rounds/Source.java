@@ -1,11 +1,13 @@
 package coref.inference.rounds;
 
 import coref.inference.decisions.Ruling;
+import coref.inference.rows.Lookup;
+import coref.inference.stage.KeyRange;
 import coref.model.Hashes;
 import coref.model.Mention;
 import java.io.Serializable;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
 public interface Source extends Serializable {
@@ -20,6 +22,45 @@ public interface Source extends Serializable {
   /** Whether these are the first mentions of a load, of which about as many again are waiting. */
   default boolean beginsLoad() {
     return false;
+  }
+
+  /** How its pass differs from an ordinary one, or null. */
+  default Recovery recovery() {
+    return null;
+  }
+
+  /** The same mentions, for a pass of an epoch that has kept failing. */
+  default Source during(Recovery recovery) {
+    record Recovering(Source source, Recovery recovery) implements WithRulings {
+      @Override
+      public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+    }
+    return new Recovering(this, recovery);
+  }
+
+  /** The mentions whose ids have these keys, and the rulings whose first mention has. */
+  default Source within(KeyRange keys) {
+    return (WithRulings)
+        (part, parts, mentions, rulings) -> {
+          if (!keys.equals(KeyRange.NONE)) {
+            read(
+                part,
+                parts,
+                onlyIf(mention -> keys.contains(keyOf(mention)), mentions),
+                onlyIf(ruling -> keys.contains(keyOf(ruling)), rulings));
+          }
+        };
+  }
+
+  /** What {@link #within} goes by. */
+  static long keyOf(Mention mention) {
+    return Lookup.keyOf(mention.id());
+  }
+
+  static long keyOf(Ruling ruling) {
+    return Lookup.keyOf(ruling.decision().first());
   }
 
   /** The same mentions, of which {@link #beginsLoad} is true. */
@@ -46,14 +87,14 @@ public interface Source extends Serializable {
     return (WithRulings)
         (part, parts, mentions, rulings) -> {
           long[] dealt = {0};
-          BooleanSupplier ours = () -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
+          Predicate<Object> ours = item -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
           read(part, parts, onlyIf(ours, mentions), onlyIf(ours, rulings));
         };
   }
 
-  private static <T> Consumer<T> onlyIf(BooleanSupplier wanted, Consumer<T> consumer) {
+  private static <T> Consumer<T> onlyIf(Predicate<? super T> wanted, Consumer<T> consumer) {
     return item -> {
-      if (wanted.getAsBoolean()) {
+      if (wanted.test(item)) {
         consumer.accept(item);
       }
     };

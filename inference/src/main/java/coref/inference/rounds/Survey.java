@@ -14,6 +14,9 @@ import coref.model.Sources;
 final class Survey implements Stage {
   private static final long serialVersionUID = 1;
 
+  /** The size of all mentions. */
+  static final String BYTES = "mention_bytes";
+
   private final byte[] sources;
 
   Survey(Sources sources) {
@@ -26,12 +29,17 @@ final class Survey implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     SampleBySource sample =
         new SampleBySource(Sources.read(new ByteReader(sources)), shard.sharding().shards());
+    long[] bytes = {0};
     shard.scan(
         Tables.MENTIONS,
         (handle, row) -> {
-          sample.offer(row);
+          if (shard.get(Tables.QUARANTINE, handle) == null) {
+            sample.offer(row);
+            bytes[0] += row.length;
+          }
           return true;
         });
+    tally.add(BYTES, bytes[0]);
     tally.note(sample.toBytes());
   }
 }

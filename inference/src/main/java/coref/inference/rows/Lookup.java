@@ -50,6 +50,20 @@ public record Lookup(Rows rows, Tables tables) {
     return mentionOf(rows.get(Tables.MENTIONS, handle));
   }
 
+  /** What stages may read of a stored mention: itself, or a placeholder if it is quarantined. */
+  public Mention evidence(long handle) {
+    return isQuarantined(handle) ? placeholder(handle) : mention(handle);
+  }
+
+  /** The {@linkplain Mention#placeholder placeholder} of a stored mention's type. */
+  public Mention placeholder(long handle) {
+    return Mention.placeholder(Mention.typeOf(new ByteReader(rows.get(Tables.MENTIONS, handle))));
+  }
+
+  public boolean isQuarantined(long handle) {
+    return rows.get(Tables.QUARANTINE, handle) != null;
+  }
+
   /** The mention's assignment, or null. */
   public Assignment assignment(long handle) {
     return Assignment.fromRow(rows.get(tables.assignments(), handle));

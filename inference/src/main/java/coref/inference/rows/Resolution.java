@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param companies how many of the mentions are of companies
  * @param decisions how many of the analysts' decisions stand
  * @param contradicted how many of those are contradicted
+ * @param quarantine the mentions that made epochs fail
  */
 public record Resolution(
     long epoch,
@@ -30,11 +31,54 @@ public record Resolution(
     long mentionsWhenSettled,
     long companies,
     long decisions,
-    long contradicted)
+    long contradicted,
+    Quarantine quarantine)
     implements Serializable {
 
   public static final Resolution EMPTY =
-      new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0);
+      new Resolution(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, Quarantine.EMPTY);
+
+  /** A manifest of an older version has no quarantine. */
+  public Resolution {
+    quarantine = quarantine == null ? Quarantine.EMPTY : quarantine;
+  }
+
+  /**
+   * The counts of {@link Tables#QUARANTINE}.
+   *
+   * @param pending how many of its mentions are to be tried again by the next epochs
+   * @param retryRequests how many requests to try them all again have been taken up
+   */
+  public record Quarantine(long mentions, long pending, long retryRequests)
+      implements Serializable {
+    public static final Quarantine EMPTY = new Quarantine(0, 0, 0);
+  }
+
+  /** The same after so many requests for a retry. A new one makes all of the quarantine pending. */
+  public Resolution afterRetryRequests(long requests) {
+    if (requests <= quarantine.retryRequests) {
+      return this;
+    }
+    return with(new Quarantine(quarantine.mentions, quarantine.mentions, requests));
+  }
+
+  public Resolution with(Quarantine quarantine) {
+    return new Resolution(
+        epoch,
+        mentions,
+        entities,
+        score,
+        conflicts,
+        model,
+        generation,
+        restless,
+        refit,
+        mentionsWhenSettled,
+        companies,
+        decisions,
+        contradicted,
+        quarantine);
+  }
 
   /**
    * A saved model: its version, where it is kept, how many mentions it was fitted to or last tried
@@ -92,7 +136,7 @@ public record Resolution(
 
   /** Whether the search had no work left. If it had, another epoch follows, mentions or not. */
   public boolean settled() {
-    return restless == 0 && refit == null;
+    return restless == 0 && refit == null && quarantine.pending == 0;
   }
 
   /** The addresses of the models that have to be kept with this snapshot. */

@@ -34,6 +34,9 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
   /** Entity id to its keys, for each new entity that the key index does not list yet. */
   public static final Table UNLISTED = new Table(6, "unlisted", Kind.SCRATCH);
 
+  /** Handle to {@link Quarantined}, for each mention that is resolved as a placeholder. */
+  public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);
+
   public static Tables of(int generation) {
     int first = 16 + 4 * generation;
     return new Tables(

@@ -16,27 +16,52 @@ public final class Mail {
   private static final int CHANNELS = 64;
   private static final int PACKET_BYTES = 1 << 20;
 
+  /** A decoded message, and what a stage makes of it, take about so many times its bytes. */
+  private static final int EXPANSION = 4;
+
+  /** For sorting a message by its key. */
+  private static final int INDEX_BYTES = 32;
+
   private final int shard;
   private final Sharding sharding;
   private final List<Packet> received;
   private final List<Packet> sent = new ArrayList<>();
   private final Int2ObjectMap<ByteWriter> open = new Int2ObjectLinkedOpenHashMap<>();
   private final ByteWriter draft = new ByteWriter();
+  private final MemoryBudget budget;
+  private final long[] bytesTo;
   private int draftChannel = -1;
   private long draftKey;
 
   public Mail(int shard, Sharding sharding, List<Packet> received) {
+    this(shard, sharding, received, new MemoryBudget());
+  }
+
+  public Mail(int shard, Sharding sharding, List<Packet> received, MemoryBudget budget) {
+    this.budget = budget;
     this.shard = shard;
     this.sharding = sharding;
     this.received = new ArrayList<>(received);
     this.received.sort(Packet.ORDER);
+    this.bytesTo = new long[sharding.shards()];
+    received.forEach(packet -> budget.reserve(packet.bytes().length));
+  }
+
+  /** The task's. Messages and writes are counted for it; a stage adds whatever else it collects. */
+  public MemoryBudget budget() {
+    return budget;
+  }
+
+  /** How much has been posted to a shard, as of the last {@link #flush}. */
+  public long bytesTo(int shard) {
+    return bytesTo[shard];
   }
 
   /**
    * Begins a message about a key, to the shard that holds it. Finish it before beginning another.
    */
   public ByteWriter post(int channel, long key) {
-    dispatch();
+    flush();
     draftChannel = channel;
     draftKey = key;
     return draft.clear();
@@ -74,18 +99,26 @@ public final class Mail {
           if (readers.isEmpty() || readers.get(readers.size() - 1) != in) {
             readers.add(in);
           }
+          budget.reserve(INDEX_BYTES);
           places.add(key, (long) (readers.size() - 1) << Integer.SIZE | in.position());
         });
     places.sort();
     for (int next = 0; next < places.size(); ) {
       long key = places.key(next);
       List<T> group = new ArrayList<>(2);
+      long decoded = 0;
       for (; next < places.size() && places.key(next) == key; next++) {
         long place = places.place(next);
-        group.add(decoder.apply(readers.get((int) (place >>> Integer.SIZE)).seek((int) place)));
+        ByteReader in = readers.get((int) (place >>> Integer.SIZE)).seek((int) place);
+        group.add(decoder.apply(in));
+        long bytes = (long) EXPANSION * (in.position() - (int) place);
+        budget.reserve(bytes);
+        decoded += bytes;
       }
       visitor.visit(key, group);
+      budget.release(decoded);
     }
+    budget.release((long) INDEX_BYTES * places.size());
   }
 
   /** Takes the messages about one key, in the order of their senders. It may change the list. */
@@ -93,7 +126,8 @@ public final class Mail {
     void visit(long key, List<T> messages);
   }
 
-  private void dispatch() {
+  /** Ends the message that was begun last. */
+  public void flush() {
     if (draftChannel < 0) {
       return;
     }
@@ -105,13 +139,16 @@ public final class Mail {
     } else if (out.size() >= PACKET_BYTES) {
       seal(address, out);
     }
+    int start = out.size();
     out.key(draftKey).bytes(draft);
     draftChannel = -1;
+    bytesTo[address / CHANNELS] += out.size() - start;
+    budget.reserve(out.size() - start);
   }
 
   /** Ends the stage's sending, and returns what it sent. */
   public List<Packet> close() {
-    dispatch();
+    flush();
     open.int2ObjectEntrySet().forEach(entry -> seal(entry.getIntKey(), entry.getValue()));
     open.clear();
     return sent;

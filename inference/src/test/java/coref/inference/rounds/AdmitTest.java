@@ -26,9 +26,7 @@ final class AdmitTest {
     try (LocalWorkers workers = new LocalWorkers(1, 1)) {
       workers.run(new Read(People.source(bodies), Integer.MAX_VALUE, null));
       Tally tally =
-          workers.run(
-              (shard, mail, sums) ->
-                  new Admit(0, Long.MAX_VALUE).run(metered(shard, sums), mail, sums));
+          workers.run((shard, mail, sums) -> new Admit(0).run(metered(shard, sums), mail, sums));
       assertThat(tally.get(Counts.CONFLICTS)).isEqualTo(1000);
       assertThat(tally.get("read")).isLessThan(5 * LONG);
     }

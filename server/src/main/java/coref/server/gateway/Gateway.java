@@ -83,6 +83,8 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),
             Route.get("/v1/status/epochs", READ, operations::epochStatus),
+            Route.get("/v1/quarantine", READ, new QuarantineListing(queries)::list),
+            Route.post("/v1/quarantine/retry", ADMIN, operations::retryQuarantine),
             Route.post("/v1/refit", ADMIN, operations::refit),
             Route.get("/v1/restore", ADMIN, restores::state),
             Route.post("/v1/restore", ADMIN, restores::submit),

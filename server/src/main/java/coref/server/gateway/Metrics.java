@@ -68,6 +68,10 @@ final class Metrics {
         "contradicted_decisions",
         "Those of them that are contradicted",
         () -> resolution.get().contradicted());
+    gauge(
+        "quarantined_mentions",
+        "Mentions in that epoch that are left alone, since epochs failed on them",
+        () -> resolution.get().quarantine().mentions());
     Supplier<EpochHealth> health = () -> EpochHealth.of(attempts, snapshot.get());
     gauge(
         "settled",

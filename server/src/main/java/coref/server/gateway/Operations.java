@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
+import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -118,10 +119,23 @@ final class Operations {
   }
 
   CompletableFuture<Reply> refit(Request request) {
+    return askDistributor(EpochPointer::requestRefit);
+  }
+
+  CompletableFuture<Reply> retryQuarantine(Request request) {
+    return askDistributor(EpochPointer::requestRetry);
+  }
+
+  /** A durable request for the next epoch. */
+  private interface DurableRequest {
+    void store(EpochPointer pointer) throws IOException;
+  }
+
+  private CompletableFuture<Reply> askDistributor(DurableRequest request) {
     return blocking
         .call(
             () -> {
-              deployment.storage().pointer().requestRefit();
+              request.store(deployment.storage().pointer());
               deployment.wake();
               return saying("requested").withStatus(202);
             })

@@ -65,6 +65,7 @@ final class Snapshots {
     json.writeNumberField("conflicts", resolution.conflicts());
     json.writeNumberField("decisions", resolution.decisions());
     json.writeNumberField("contradicted", resolution.contradicted());
+    json.writeNumberField("quarantined", resolution.quarantine().mentions());
     json.writeBooleanField("refitting", resolution.refit() != null);
     json.writeNumberField("shards", snapshot.sharding().shards());
   }

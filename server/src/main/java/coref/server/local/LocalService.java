@@ -84,7 +84,9 @@ public final class LocalService implements AutoCloseable {
                 settings.retention,
                 Duration.ofSeconds(1),
                 Duration.ZERO,
-                STANDARD.withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))));
+                STANDARD
+                    .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
+                    .withTaskBytes(taskBytes(shards.size()))));
     parts.register(epochs::close);
 
     Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);
@@ -95,6 +97,13 @@ public final class LocalService implements AutoCloseable {
     URI listening = gateway.listen(loop, listener, tokens);
     new Thread(() -> publish(epochs), "epochs").start();
     return listening;
+  }
+
+  /**
+   * All shards' tasks share a third of the heap. With many shards, few are at their limit at once.
+   */
+  private static long taskBytes(int shards) {
+    return Runtime.getRuntime().maxMemory() / 3 / Math.min(shards, 6);
   }
 
   private static void load(ShardServer server, Manifest candidate, List<Integer> shards)

@@ -20,6 +20,9 @@ record Contribution(
   /** A longer name is shown and found by its beginning. */
   static final int MAX_SPELLING = 300;
 
+  private static final int SPELLING_BYTES = 256;
+  private static final int TERM_BYTES = 24;
+
   Contribution() {
     this(new Object2IntLinkedOpenHashMap<>(1), new Long2IntOpenHashMap(12), new ArrayList<>());
   }
@@ -34,6 +37,11 @@ record Contribution(
       Highlight.of(mention.attrs()).forEach(highlight -> highlight.compete(highlights, terms::get));
     }
     return this;
+  }
+
+  /** An estimate. */
+  long heapBytes() {
+    return (long) SPELLING_BYTES * spellings.size() + (long) TERM_BYTES * terms.size();
   }
 
   static String shorten(String name) {

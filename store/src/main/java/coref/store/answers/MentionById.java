@@ -40,7 +40,7 @@ record MentionById(String id) implements ShardQuestion<Optional<Resolved>> {
     out.fixed64(assignment == null ? Ids.NONE : assignment.entity());
     if (assignment != null) {
       out.bytes(shard.rows().get(Tables.MENTIONS, handle));
-      out.longs(Tied.now(shard.rows(), handle));
+      out.longs(Tied.now(shard.rows(), handle)).varint(shard.isQuarantined(handle) ? 1 : 0);
     }
   }
 
@@ -51,6 +51,7 @@ record MentionById(String id) implements ShardQuestion<Optional<Resolved>> {
       return Optional.empty();
     }
     Mention mention = Lookup.mentionOf(in.bytes());
-    return Optional.of(new Resolved(mention, Ids.format(entity), LongList.of(in.longs())));
+    return Optional.of(
+        new Resolved(mention, Ids.format(entity), LongList.of(in.longs()), in.varint() == 1));
   }
 }

@@ -46,7 +46,7 @@ record Report(Resolution resolution) implements Stage {
         && change.replaced() == null) {
       return false;
     }
-    Mention mention = lookup.mention(handle);
+    Mention mention = lookup.evidence(handle);
     if (change.before() != null) {
       Mention before = change.replaced() == null ? mention : change.replaced();
       outbox.add(change.before().entity(), before, -1);
@@ -75,7 +75,9 @@ record Report(Resolution resolution) implements Stage {
       if (seen.addTo(entity, 1) < SENT_ALONE) {
         new Contribution().add(mention, amount).writeTo(mail.post(CONTRIBUTIONS, entity));
       } else {
-        sums.computeIfAbsent(entity, (long absent) -> new Contribution()).add(mention, amount);
+        Contribution sum = sums.computeIfAbsent(entity, (long absent) -> new Contribution());
+        long before = sum.heapBytes();
+        mail.budget().reserve(sum.add(mention, amount).heapBytes() - before);
       }
     }
 

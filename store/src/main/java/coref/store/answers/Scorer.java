@@ -61,7 +61,7 @@ public final class Scorer {
   public CompletableFuture<Explanation> explain(Resolved resolved) {
     long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
     return CompletableFuture.supplyAsync(
-            () -> model.summarize(resolved.mention()).tie(ties), executor)
+            () -> model.summarize(resolved.evidence()).tie(ties), executor)
         .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));
   }

@@ -26,7 +26,8 @@ interface ShardQuestion<A> {
     VERDICTS_FROM(VerdictsFrom::readFrom),
     HISTORY_ROW(HistoryRow::readFrom),
     HOLDERS_OF(HoldersOf::readFrom),
-    SUM_OF(SumOf::readFrom);
+    SUM_OF(SumOf::readFrom),
+    QUARANTINED_FROM(QuarantinedFrom::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, ShardQuestion<?>> reader;

@@ -3,6 +3,7 @@ package coref.store.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.rows.Ids;
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.model.Mention;
@@ -23,8 +24,19 @@ public final class SnapshotReader {
   /** The most items on a page. */
   public static final int MAX_LIMIT = 1000;
 
+  /** In a cursor. No entity has this id, nor have the conflicts. */
+  private static final long QUARANTINE_LISTING = -2;
+
   /** A mention, the id of its entity, and what analysts' decisions add to its summary. */
-  public record Resolved(Mention mention, String entity, List<Long> ties) {}
+  public record Resolved(Mention mention, String entity, List<Long> ties, boolean quarantined) {
+    /** What the model has seen of it. */
+    Mention evidence() {
+      return quarantined ? Mention.placeholder(mention.type()) : mention;
+    }
+  }
+
+  /** A mention in quarantine, and the entity that it is alone in. */
+  public record QuarantinedMention(String id, String entity, Quarantined reason) {}
 
   /** An entity, under its present id, and a page of its mentions. */
   public record Listing(Entity entity, Page<Mention> mentions) {}
@@ -115,6 +127,36 @@ public final class SnapshotReader {
               int room = wanted.limit() - answer.conflicts().size();
               return conflicts(
                   new ConflictsFrom(next, room, wanted.bytes() - answer.bytes()), found);
+            });
+  }
+
+  /** A page of the quarantine. The last page may be empty. */
+  public CompletableFuture<Page<QuarantinedMention>> quarantine(int limit, Cursor cursor) {
+    checkLimit(limit, MAX_LIMIT);
+    check(cursor, cursor == null || cursor.listing() == QUARANTINE_LISTING);
+    return quarantine(cursor == null ? 0 : cursor.position(), limit, new ArrayList<>());
+  }
+
+  private CompletableFuture<Page<QuarantinedMention>> quarantine(
+      long from, int limit, List<QuarantinedMention> found) {
+    if (found.size() == resolution.quarantine().mentions()) {
+      return completedFuture(new Page<>(found, null));
+    }
+    if (found.size() == limit) {
+      return completedFuture(
+          new Page<>(found, new Cursor(asker.epoch(), QUARANTINE_LISTING, from)));
+    }
+    return asker
+        .ask(new QuarantinedFrom(from, limit - found.size()))
+        .thenCompose(
+            answer -> {
+              found.addAll(answer.mentions());
+              if (answer.next() != Ids.NONE) {
+                return quarantine(answer.next(), limit, found);
+              }
+              return shardEnd(from) == Long.MAX_VALUE
+                  ? completedFuture(new Page<>(found, null))
+                  : quarantine(shardEnd(from) + 1, limit, found);
             });
   }
 

@@ -3,6 +3,7 @@ package coref.store.epoch;
 import coref.store.Attempts;
 import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
+import coref.store.Share;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,8 @@ final class AttemptLog {
 
   /** Null until the predecessor's record has been read. */
   private Attempts attempts;
+
+  private Throwable lastFailure;
 
   AttemptLog(EpochPointer pointer) {
     this.pointer = pointer;
@@ -37,12 +40,23 @@ final class AttemptLog {
     }
   }
 
-  void began() {
-    store(attempts.began());
+  Attempts current() {
+    return attempts;
   }
 
+  /** An attempt is under way. If it fails now the share is blamed, unless that is null. */
+  void running(Share onTrial) {
+    Attempts next = attempts.running(onTrial);
+    if (!next.equals(attempts)) {
+      store(next);
+    }
+  }
+
+  /** A failure that is reported again on its way up counts once. */
+  @SuppressWarnings("ReferenceEquality")
   void failed(Throwable failure) {
-    if (attempts != null) {
+    if (attempts != null && failure != lastFailure) {
+      lastFailure = failure;
       failed(rootCause(failure).getClass().getSimpleName(), describe(failure));
     }
   }
@@ -61,7 +75,7 @@ final class AttemptLog {
   }
 
   /** The failure and its root cause, in one line of bounded length. */
-  static String describe(Throwable failure) {
+  private static String describe(Throwable failure) {
     String text = firstLine(failure);
     String root = firstLine(rootCause(failure));
     return text.contains(root) ? text : text + "; caused by " + root;

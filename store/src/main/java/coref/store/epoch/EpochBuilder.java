@@ -1,42 +1,50 @@
 package coref.store.epoch;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toCollection;
 
 import coref.inference.rounds.Distributor;
+import coref.inference.rounds.Distributor.Outcome;
 import coref.inference.rounds.Models;
-import coref.inference.rounds.OverflowException;
+import coref.inference.rounds.Recovery;
+import coref.inference.rounds.Recovery.Action;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
+import coref.inference.stage.KeyRange;
+import coref.inference.stage.Mail;
 import coref.inference.stage.Pipeline;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.store.Cut;
 import coref.store.EpochReport;
+import coref.store.EpochReport.StageReport;
 import coref.store.Manifest;
 import coref.store.Segment;
+import coref.store.Share;
 import coref.store.answers.Directory;
 import coref.store.answers.Pass;
 import coref.store.compaction.Compactor;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
-  private static final Logger LOG = LoggerFactory.getLogger(EpochBuilder.class);
-
   /** The record, the directory, and one generation. */
   private static final int FAMILIES_AT_ONCE = 3;
 
+  private static final String PASSES = "passes";
+
   /** The stages of an epoch, but for the last. */
   interface Resolver {
-    Distributor.Outcome resolve(
+    Outcome resolve(
         Pipeline workers, long epoch, Pass pass, Resolution previous, Source source, boolean refit);
   }
 
@@ -46,6 +54,7 @@ final class EpochBuilder {
   private final StoredModels models = new StoredModels();
   private final Resolver resolver;
   private final Rations rations;
+  private final AttemptLog attempts;
   private Rations.Ration ration;
 
   EpochBuilder(
@@ -63,6 +72,7 @@ final class EpochBuilder {
       Function<Models, Resolver> resolver,
       LongSupplier clock) {
     this.rations = new Rations(site.storage().blobs().copies(), site.segments().room(), clock);
+    this.attempts = new AttemptLog(site.storage().pointer());
     this.site = site;
     this.factory = factory;
     this.search = search;
@@ -73,7 +83,7 @@ final class EpochBuilder {
   static Resolver inference(Models models, Settings search) {
     Distributor distributor = new Distributor(models, search, null);
     return (workers, epoch, pass, previous, source, refit) -> {
-      Distributor.Outcome outcome = distributor.advance(workers, previous, source, refit);
+      Outcome outcome = distributor.advance(workers, previous, source, refit);
       Directory.update(workers, outcome.resolution(), epoch, pass);
       return outcome;
     };
@@ -96,108 +106,193 @@ final class EpochBuilder {
   /** The last argument is for {@link Source#beginsLoad}. */
   Manifest build(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
       throws IOException {
+    attempts.follow(base.epoch() + 1);
     try {
-      Manifest next = buildInPasses(base, cut, refitRequests, beginsLoad);
+      Manifest next = new Attempt(base, cut, refitRequests, beginsLoad).build();
       rations.built(ration, next.report().bytesWritten() > 0);
       return next;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
       rations.failed(base);
+      attempts.failed(e);
       throw e;
     }
   }
 
+  AttemptLog attempts() {
+    return attempts;
+  }
+
   /**
-   * A cut never shrinks, so one that is too much for some shard's heap is taken in several passes.
-   * Each writes its segments, and only the last one's snapshot is published.
+   * Each of its {@link Passes} writes its segments, and only the last one's snapshot is published.
    */
-  private Manifest buildInPasses(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
-      throws IOException {
-    long start = System.nanoTime();
-    long mentions = cut.mentionsSince(base.cut());
-    Source source = LogSource.between(base.cut(), cut);
-    int passes = search.passes(mentions, base.sharding().shards());
-    Deque<Share> shares = new ArrayDeque<>();
-    for (int pass = 0; pass < passes; pass++) {
-      shares.add(new Share(pass, passes));
+  private final class Attempt implements Passes.Runner {
+    private final Manifest base;
+    private final Cut cut;
+    private final long refitRequests;
+    private final boolean beginsLoad;
+    private final long mentions;
+    private final Source source;
+    private final Tally totals = new Tally();
+    private Manifest built;
+    private boolean first = true;
+
+    Attempt(Manifest base, Cut cut, long refitRequests, boolean beginsLoad) throws IOException {
+      this.base = base;
+      this.cut = cut;
+      this.refitRequests = refitRequests;
+      this.beginsLoad = beginsLoad;
+      this.mentions = cut.mentionsSince(base.cut());
+      this.source = LogSource.between(base.cut(), cut);
+      Resolution start =
+          base.resolution().afterRetryRequests(site.storage().pointer().retryRequests());
+      this.built =
+          new Manifest(base.epoch(), 0, base.cut(), start, base.segments(), EpochReport.NONE);
     }
-    Manifest built = base;
-    Tally totals = new Tally();
-    while (!shares.isEmpty()) {
-      Share share = shares.pop();
-      boolean refit = shares.isEmpty() && refitRequests > base.refitRequests();
-      boolean first = built.equals(base);
-      Source taken = beginsLoad && first ? share.of(source).beginningLoad() : share.of(source);
+
+    Manifest build() throws IOException {
+      long start = System.nanoTime();
+      new Passes(this, attempts)
+          .run(
+              search.passes(mentions, base.sharding().shards()),
+              built.resolution().quarantine().pending() > 0);
+      EpochReport report =
+          new EpochReport(
+              NANOSECONDS.toMillis(System.nanoTime() - start),
+              totals.get(WriteSegments.DELTA_BYTES) + totals.get(WriteSegments.COMPACTED_BYTES),
+              built.report().stages(),
+              totals.sums(),
+              built.report().rounds());
+      return new Manifest(
+          base.epoch() + 1,
+          System.currentTimeMillis(),
+          cut,
+          built.resolution(),
+          refitRequests,
+          built.stacks(),
+          report,
+          base.provenance().upgraded());
+    }
+
+    @Override
+    public void run(Share share, String error, boolean last) throws IOException {
+      Action action = actionFor(share.kind());
+      Source taken = mentionsOf(share);
+      if (action != null) {
+        taken = taken.during(new Recovery(action, share.keys(), error));
+      } else if (beginsLoad && first) {
+        taken = taken.beginningLoad();
+      }
+      // The pass of last resort has nothing left that it could leave out.
+      long taskBytes = action == Action.ABANDON_REFIT ? Long.MAX_VALUE : search.taskBytes();
+      boolean refit = last && refitRequests > base.refitRequests();
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        built =
-            pass(workers, Pass.of(first, shares.isEmpty()), built, taken, mentions, refit, totals);
-      } catch (OverflowException e) {
-        LOG.warn("epoch {} is taken in more passes: {}", base.epoch() + 1, e.getMessage());
-        share.halves().forEach(shares::push);
+        Pipeline pipeline = new Pipeline(new BoundedWorkers(workers, taskBytes));
+        Outcome outcome = resolve(pipeline, Pass.of(first, last), taken, refit);
+        Tally written = write(pipeline, ration.mergedBytes());
+        built = assemble(outcome, written, pipeline, workers.reports());
+        first = false;
+        totals.add(outcome.totals());
+        written.sums().forEach(totals::add);
+        totals.add(PASSES, 1);
       }
     }
-    EpochReport report =
-        new EpochReport(
-            NANOSECONDS.toMillis(System.nanoTime() - start),
-            totals.get(WriteSegments.DELTA_BYTES) + totals.get(WriteSegments.COMPACTED_BYTES),
-            built.report().stages(),
-            totals.sums(),
-            built.report().rounds());
-    return new Manifest(
-        base.epoch() + 1,
-        System.currentTimeMillis(),
-        cut,
-        built.resolution(),
-        refitRequests,
-        built.stacks(),
-        report,
-        base.provenance().upgraded());
-  }
 
-  /** The same epoch and cut as the base, with the source's mentions resolved and written. */
-  private Manifest pass(
-      EpochWorkers workers,
-      Pass pass,
-      Manifest base,
-      Source source,
-      long mentions,
-      boolean refit,
-      Tally totals) {
-    Pipeline pipeline = new Pipeline(workers);
-    ration = rations.draw(pipeline, base, mentions);
-    models.follow(base, ration.refit());
-    Distributor.Outcome outcome =
-        site.host(
-            () ->
-                resolver.resolve(
-                    pipeline, base.epoch() + 1, pass, base.resolution(), source, refit));
-    Compactor.Limits limits =
-        Compactor.Limits.DEFAULT.within(ration.mergedBytes() / FAMILIES_AT_ONCE, ration.slack());
-    Tally written = pipeline.run(new WriteSegments(base.epoch() + 1, limits));
-    List<List<Segment>> stacks = WriteSegments.stacks(written);
-    if (stacks.size() != base.segments().size()) {
-      throw new IllegalStateException(
-          stacks.size() + " shards of " + base.segments().size() + " reported their segments");
-    }
-    totals.add(outcome.totals());
-    written.sums().forEach(totals::add);
-    List<Map<String, Long>> rounds =
-        outcome.rounds().stream()
-            .map(
-                round ->
-                    EpochReport.round(round.sums(), pipeline.stagesOf(round), workers.reports()))
-            .toList();
-    EpochReport report = new EpochReport(0, 0, workers.reports(), Map.of(), rounds);
-    return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
-  }
-
-  /** About one in so many of a cut's mentions. */
-  private record Share(long index, long every) {
-    Source of(Source whole) {
-      return every == 1 ? whole : whole.share(index, every);
+    @Override
+    public void control() throws IOException {
+      Recovery nothing = new Recovery(Action.RESOLVE, KeyRange.NONE, null);
+      try (EpochWorkers workers = factory.begin(built, mentions)) {
+        new Census(source, KeyRange.NONE, 0).runOn(workers);
+        Pipeline pipeline = new Pipeline(workers);
+        resolve(pipeline, Pass.EARLIER, source.within(KeyRange.NONE).during(nothing), false);
+        pipeline.defer(new WriteOneRow());
+        discard(write(pipeline, 0));
+      }
     }
 
-    List<Share> halves() {
-      return List.of(new Share(index + every, 2 * every), new Share(index, 2 * every));
+    private void discard(Tally written) throws IOException {
+      Set<Long> added = blobsOf(WriteSegments.stacks(written));
+      added.removeAll(blobsOf(built.segments()));
+      site.storage().blobs().deleteAll(List.copyOf(added));
+    }
+
+    private static Set<Long> blobsOf(List<List<Segment>> stacks) {
+      return stacks.stream()
+          .flatMap(List::stream)
+          .map(Segment::blob)
+          .collect(toCollection(HashSet::new));
+    }
+
+    @Override
+    public Census.Result census(Share share) throws IOException {
+      KeyRange pending = share.kind() == Share.Kind.RETRIED ? share.keys() : KeyRange.NONE;
+      try (EpochWorkers workers = factory.begin(built, mentions)) {
+        long requests = built.resolution().quarantine().retryRequests();
+        return new Census(mentionsOf(share), pending, requests).runOn(workers);
+      }
+    }
+
+    @Override
+    public void failed() {
+      rations.failed(base);
+    }
+
+    private Source mentionsOf(Share share) {
+      if (share.kind() == Share.Kind.RETRIED || share.kind() == Share.Kind.CONFIRMED) {
+        return source.within(KeyRange.NONE);
+      }
+      Source byPlace = share.every() == 1 ? source : source.share(share.index(), share.every());
+      return share.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(share.keys());
+    }
+
+    private Outcome resolve(Pipeline pipeline, Pass pass, Source taken, boolean refit) {
+      ration = rations.draw(pipeline, built, mentions);
+      models.follow(built, ration.refit());
+      return site.host(
+          () ->
+              resolver.resolve(pipeline, base.epoch() + 1, pass, built.resolution(), taken, refit));
+    }
+
+    private Tally write(Pipeline pipeline, long mergedBytes) {
+      Compactor.Limits limits =
+          Compactor.Limits.DEFAULT.within(mergedBytes / FAMILIES_AT_ONCE, ration.slack());
+      return pipeline.run(new WriteSegments(base.epoch() + 1, limits));
+    }
+
+    /** The same epoch and cut as the base, with what the pass has resolved and written. */
+    private Manifest assemble(
+        Outcome outcome, Tally written, Pipeline pipeline, List<StageReport> stages) {
+      List<List<Segment>> stacks = WriteSegments.stacks(written);
+      if (stacks.size() != base.segments().size()) {
+        throw new IllegalStateException(
+            stacks.size() + " shards of " + base.segments().size() + " reported their segments");
+      }
+      List<Map<String, Long>> rounds =
+          outcome.rounds().stream()
+              .map(round -> EpochReport.round(round.sums(), pipeline.stagesOf(round), stages))
+              .toList();
+      EpochReport report = new EpochReport(0, 0, stages, Map.of(), rounds);
+      return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
+    }
+  }
+
+  /** Null for an ordinary pass. */
+  private static Action actionFor(Share.Kind kind) {
+    return switch (kind) {
+      case ORDINARY, CLOSING -> null;
+      case ISOLATED -> Action.RESOLVE;
+      case SUSPECTED -> Action.SUSPECT;
+      case QUARANTINED -> Action.QUARANTINE;
+      case RETRIED -> Action.RETRY;
+      case CONFIRMED -> Action.CONFIRM;
+      case ABANDONING -> Action.ABANDON_REFIT;
+    };
+  }
+
+  /** Gives every shard a segment to store, in a pass that is thrown away. */
+  private record WriteOneRow() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      shard.put(Tables.QUARANTINE, shard.sharding().firstKey(shard.index()), new byte[1]);
     }
   }
 }

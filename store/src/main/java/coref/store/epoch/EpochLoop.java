@@ -71,6 +71,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Settings settings;
   private final Bursts bursts;
   private final AttemptLog attempts;
+  private final RetrySchedule retries;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
@@ -94,7 +95,8 @@ public final class EpochLoop implements AutoCloseable {
     this.rebuilder = builder.rebuilder();
     this.loader = loader;
     this.settings = settings;
-    this.attempts = new AttemptLog(storage.pointer());
+    this.attempts = builder.attempts();
+    this.retries = new RetrySchedule(storage.pointer(), System::nanoTime);
     this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
   }
 
@@ -147,7 +149,9 @@ public final class EpochLoop implements AutoCloseable {
     boolean mentionsWait = !LogSource.between(published.cut(), cut).isEmpty();
     Optional<Rebuilder.Job> rebuild = rebuilder.jobFor(published, mentionsWait);
     long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
+    boolean retry = retries.isDue(published.resolution().quarantine());
     if (rebuild.isEmpty()
+        && !retry
         && !mentionsWait
         && !builder.isWorthAnEpoch(published)
         && refitRequests == published.refitRequests()) {
@@ -155,7 +159,7 @@ public final class EpochLoop implements AutoCloseable {
       attempts.idle();
       return false;
     }
-    attempts.began();
+    attempts.running(null);
     Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
     boolean beginsLoad =

@@ -1,5 +1,6 @@
 package coref.store.epoch;
 
+import coref.inference.stage.MemoryBudget;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
@@ -15,12 +16,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
 /** A shard during one stage: its published segments, the earlier stages' writes, and its own. */
 final class EpochShard implements Shard {
+  /** What a buffered row takes besides its own bytes. */
+  private static final int ROW_OVERHEAD = 40;
+
+  private final MemoryBudget budget;
   private final ShardTask task;
   private final long firstKey;
   private final long lastKey;
@@ -30,7 +34,9 @@ final class EpochShard implements Shard {
   private final TableBuffer[] buffers = new TableBuffer[Table.MAX_TABLES];
   private long cleared;
 
-  EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier) {
+  EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier, MemoryBudget budget) {
+    this.budget = budget;
+    earlier.forEach(writes -> budget.reserve(writes.bytes().length));
     this.task = task;
     this.firstKey = task.sharding().firstKey(task.shard());
     this.lastKey = task.sharding().lastKey(task.shard());
@@ -119,7 +125,8 @@ final class EpochShard implements Shard {
     if (buffers[table.id()] == null) {
       buffers[table.id()] = new TableBuffer(table);
     }
-    buffers[table.id()].put(key, Objects.requireNonNull(row));
+    budget.reserve(ROW_OVERHEAD + row.length);
+    buffers[table.id()].put(key, row);
   }
 
   @Override

@@ -151,7 +151,7 @@ final class Restorer {
   }
 
   private Tally load(Pipeline workers, ExportFile kind, List<Chunk> chunks) {
-    Import bodies = new Import(workers, settings);
+    Import bodies = new Import(new BoundedWorkers(workers, settings.taskBytes()), settings);
     StagedChunks staged = new StagedChunks(chunks);
     switch (kind) {
       case MENTIONS -> bodies.mentions(staged);

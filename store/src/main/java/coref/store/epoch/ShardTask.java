@@ -1,6 +1,7 @@
 package coref.store.epoch;
 
 import coref.inference.stage.Mail;
+import coref.inference.stage.MemoryBudget;
 import coref.inference.stage.Packet;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
@@ -45,15 +46,17 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
   }
 
   private Result run(List<Layer> layers, List<Writes> earlier, List<Packet> received, long start) {
-    EpochShard rows = new EpochShard(this, layers, earlier);
+    MemoryBudget budget = new MemoryBudget();
+    EpochShard rows = new EpochShard(this, layers, earlier, budget);
     Tally tally = new Tally();
-    List<Packet> sent = exchange(rows, received, tally);
+    List<Packet> sent = exchange(rows, received, budget, tally);
     return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
   }
 
   /** The mail's buffers are garbage by the time that the rows are packed. */
-  private List<Packet> exchange(EpochShard rows, List<Packet> received, Tally tally) {
-    Mail mail = new Mail(shard, sharding, received);
+  private List<Packet> exchange(
+      EpochShard rows, List<Packet> received, MemoryBudget budget, Tally tally) {
+    Mail mail = new Mail(shard, sharding, received, budget);
     stage.run(rows, mail, tally);
     return mail.close();
   }

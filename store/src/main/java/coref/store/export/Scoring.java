@@ -14,7 +14,30 @@ import java.util.Map;
  * The second half of verification: builds every entity anew from its raw mentions, and scores it.
  */
 final class Scoring {
-  private record Entity(Mention.Type type, Summary summary) {}
+  /** A mention that is alone scores 0. It is never summarized, since it may be in quarantine. */
+  private final class Entity {
+    private final Mention.Type type;
+    private ExportedMember alone;
+    private Summary summary;
+
+    Entity(ExportedMember first) {
+      type = first.mention().type();
+      alone = model == null ? null : first;
+    }
+
+    void add(ExportedMember member) {
+      if (summary == null) {
+        summary = model.empty();
+        add(alone);
+        alone = null;
+      }
+      summary.add(model.summarize(member.mention()).tie(member.ties()));
+    }
+
+    long score() {
+      return summary == null ? 0 : summary.score();
+    }
+  }
 
   private final Model model;
   private final Workspace workspace;
@@ -51,9 +74,11 @@ final class Scoring {
           ExportedMember member = ExportedMember.readFrom(in);
           String id = member.entity();
           Mention mention = member.mention();
-          Entity entity =
-              entities.computeIfAbsent(
-                  id, absent -> new Entity(mention.type(), model == null ? null : model.empty()));
+          mentions[0]++;
+          Entity entity = entities.putIfAbsent(id, new Entity(member));
+          if (entity == null) {
+            return;
+          }
           if (entity.type != mention.type()) {
             throw new InvalidExportException(
                 "entity "
@@ -63,15 +88,11 @@ final class Scoring {
                     + "\"");
           }
           if (model != null) {
-            entity.summary.add(model.summarize(mention).tie(member.ties()));
+            entity.add(member);
           }
-          mentions[0]++;
         });
     Files.delete(workspace.file("members", bucket));
-    long score =
-        model == null
-            ? 0
-            : entities.values().stream().mapToLong(entity -> entity.summary.score()).sum();
+    long score = entities.values().stream().mapToLong(Entity::score).sum();
     return new Totals(mentions[0], entities.size(), score);
   }
 }

@@ -18,6 +18,7 @@ final class LocalPointer implements EpochPointer {
   private volatile long oldest;
   private volatile long refitRequests;
   private volatile Attempts attempts = Attempts.NONE;
+  private volatile long retryRequests;
   private long tickets;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
@@ -40,15 +41,16 @@ final class LocalPointer implements EpochPointer {
     } else {
       throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
     }
-    if (Files.exists(refitFile())) {
-      refitRequests = Long.parseLong(Files.readString(refitFile()).strip());
-    }
+    refitRequests = readCounter(refitFile());
+    retryRequests = readCounter(retryFile());
+    tickets = readCounter(ticketFile());
     if (Files.exists(attemptsFile())) {
       attempts = Attempts.fromBytes(Files.readAllBytes(attemptsFile()));
     }
-    if (Files.exists(ticketFile())) {
-      tickets = Long.parseLong(Files.readString(ticketFile()).strip());
-    }
+  }
+
+  private static long readCounter(Path file) throws IOException {
+    return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
   }
 
   @Override
@@ -128,6 +130,18 @@ final class LocalPointer implements EpochPointer {
   }
 
   @Override
+  public synchronized void requestRetry() throws IOException {
+    long requests = Math.max(retryRequests, latest.resolution().quarantine().retryRequests()) + 1;
+    Durable.replace(retryFile(), (requests + "\n").getBytes(UTF_8));
+    retryRequests = requests;
+  }
+
+  @Override
+  public long retryRequests() {
+    return retryRequests;
+  }
+
+  @Override
   public synchronized long nextTicket() throws IOException {
     Durable.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
     return ++tickets;
@@ -148,6 +162,10 @@ final class LocalPointer implements EpochPointer {
 
   private Path refitFile() {
     return folder.resolve("refit-requests");
+  }
+
+  private Path retryFile() {
+    return folder.resolve("retry-requests");
   }
 
   private Path attemptsFile() {

@@ -114,7 +114,7 @@ final class ScriptedCorpus implements AutoCloseable {
     changes.clear();
     Resolution resolution =
         new Resolution(
-            1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0);
+            1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0, null);
     Pipeline pipeline = new Pipeline(workers);
     Directory.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.flush();

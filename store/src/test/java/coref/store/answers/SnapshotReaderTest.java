@@ -138,7 +138,7 @@ class SnapshotReaderTest {
         .forEach(
             (key, value) -> assertThat(members).anyMatch(m -> value.equals(m.attrs().get(key))));
     assertThat(reader.mention(members.get(0).id()).join())
-        .contains(new Resolved(members.get(0), entity.id(), List.of()));
+        .contains(new Resolved(members.get(0), entity.id(), List.of(), false));
   }
 
   private static void checkSearch(

@@ -1,11 +1,13 @@
 package coref.store.epoch;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
+import coref.inference.stage.Table;
 import coref.model.Decision;
 import coref.model.Mention;
 import coref.model.factors.Ties;
@@ -14,16 +16,16 @@ import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.answers.ChangeFeed;
 import coref.store.answers.EntityChange;
-import coref.store.answers.ShardAnswers;
-import coref.store.answers.Shards;
 import coref.store.answers.SnapshotReader;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,31 +33,28 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Cuts that would put too much on one shard, whose limit here is 50 KB. */
+/** Cuts that would put too much on one shard. */
 final class EpochBuilderTest {
   private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
-  private static final Settings SEARCH =
-      Settings.STANDARD.withMostBytes(50_000).withFullMentions(200);
 
   @TempDir Path folder;
   private LocalSite local;
   private EpochBuilder builder;
   private Manifest snapshot;
-  private int passes;
+  private long passes;
 
   @BeforeEach
   void open() throws IOException {
     local = new LocalSite(folder, 4);
     snapshot = local.storage.pointer().latest();
+    limitTasksTo(1_000_000);
+  }
+
+  private void limitTasksTo(long bytes) {
+    Settings search = Settings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
     builder =
         new EpochBuilder(
-            local.site,
-            (base, mentions) -> {
-              passes++;
-              return local.workers.begin(base, mentions);
-            },
-            SEARCH,
-            models -> EpochBuilder.inference(models, SEARCH));
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
   }
 
   @AfterEach
@@ -66,7 +65,7 @@ final class EpochBuilderTest {
   @Test
   void aFloodUnderOneIdIsTakenInPassesAndNoBodyIsLost() throws IOException {
     build(400, i -> mention("one", "Maria " + (1000 + i), LONG_TEXT, 0));
-    assertThat(passes).isGreaterThan(4);
+    assertThat(passes).isGreaterThan(1);
     assertThat(snapshot.epoch()).isOne();
     assertThat(snapshot.resolution().conflicts()).isEqualTo(399);
     assertThat(resolved()).extracting(Mention::name).containsExactly("Maria 1000");
@@ -84,25 +83,51 @@ final class EpochBuilderTest {
 
   @Test
   void shortRevisionsOfLongBodiesAreTakenInPasses() throws IOException {
-    build(800, i -> mention("m" + i, "Maria " + i, LONG_TEXT, 0));
-    assertThat(passes).as("distinct ids spread evenly").isOne();
+    limitTasksTo(100_000_000);
+    build(800, i -> mention("m" + i, "Maria " + i, LONG_TEXT.repeat(10), 0));
+    assertThat(passes).isOne();
+    limitTasksTo(1_000_000);
     build(800, i -> mention("m" + i, "Maria " + i, null, 1));
-    assertThat(passes).isGreaterThan(4);
+    assertThat(passes).isGreaterThan(1);
     assertThat(snapshot.epoch()).isEqualTo(2);
     assertThat(snapshot.resolution().mentions()).isEqualTo(800);
     assertThat(resolved()).hasSize(800).allMatch(mention -> mention.revision() == 1);
   }
 
   @Test
+  void wideMentionsAreTakenInPasses() throws IOException {
+    build(600, EpochBuilderTest::wide);
+    assertThat(passes).isGreaterThan(1);
+    assertThat(resolved()).hasSize(600);
+    assertThat(snapshot.resolution().quarantine().mentions()).isZero();
+  }
+
+  /** With 1,280 values, which 20 mentions share. */
+  private static Mention wide(int number) {
+    Map<String, String> attrs = new HashMap<>();
+    Random random = new Random(number / 20);
+    for (int key = 0; key < 40; key++) {
+      attrs.put(
+          "k" + key,
+          random
+              .ints(32, 0, 36 * 36)
+              .mapToObj(code -> Integer.toString(code, 36))
+              .collect(joining(";")));
+    }
+    return new Mention("m" + number, null, Mention.Type.COMPANY, "Firm " + number / 2, attrs, null);
+  }
+
+  @Test
   void aFloodOfRulingsIsTakenInPassesAndTheLastOnEachDecisionHolds() throws IOException {
     build(12, i -> mention("m" + i, "Maria " + i, null, 0));
+    limitTasksTo(50_000);
     for (int ticket = 1; ticket <= 15; ticket++) {
       Decision decision = new Decision(Decision.Kind.SAME, "m11", "m" + ticket % 10);
       Ruling ruling = new Ruling(decision, ticket > 10, new Ruling.Signature(ticket, 0, "", ""));
       local.storage.log().appender().append(Batch.of(ruling)).join();
     }
     build(0, i -> null);
-    assertThat(passes).isGreaterThan(4);
+    assertThat(passes).isGreaterThan(2);
     assertThat(snapshot.resolution().decisions()).isEqualTo(5);
     assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
   }
@@ -115,35 +140,31 @@ final class EpochBuilderTest {
     for (Batch batch : Batch.of(IntStream.range(0, count).mapToObj(mentions).toList())) {
       local.storage.log().appender().append(batch).join();
     }
-    passes = 0;
     snapshot = builder.build(snapshot, local.storage.log().cut(snapshot.cut()), 0);
+    passes = snapshot.report().totals().get("passes");
   }
 
   private List<EntityChange> created() {
-    Shards shards =
-        (epoch, shard, request) -> {
-          try (ShardView view = local.site.segments().open(snapshot.segments().get(shard))) {
-            int generation = snapshot.resolution().generation();
-            return CompletableFuture.completedFuture(
-                ShardAnswers.answer(view, generation, request));
-          } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
-          }
-        };
     ChangeFeed feed = ChangeFeed.of(0, 1, List.of(EntityChange.Kind.CREATED));
-    return new SnapshotReader(snapshot, shards)
-        .changes(feed, SnapshotReader.MAX_LIMIT)
-        .join()
-        .items();
+    return local.reader(snapshot).changes(feed, SnapshotReader.MAX_LIMIT).join().items();
   }
 
   private List<Mention> resolved() throws IOException {
     List<Mention> mentions = new ArrayList<>();
+    scan(Tables.MENTIONS, row -> mentions.add(Lookup.mentionOf(row)));
+    return mentions;
+  }
+
+  private void scan(Table table, Consumer<byte[]> rows) throws IOException {
     for (List<Segment> stack : snapshot.segments()) {
       try (ShardView view = local.site.segments().open(stack)) {
-        view.scan(Tables.MENTIONS, (handle, row) -> mentions.add(Lookup.mentionOf(row)));
+        view.scan(
+            table,
+            (key, row) -> {
+              rows.accept(row);
+              return true;
+            });
       }
     }
-    return mentions;
   }
 }

@@ -121,7 +121,8 @@ final class EpochLoopTest {
             0,
             0,
             0,
-            0);
+            0,
+            null);
     return new Distributor.Outcome(next, totals, List.of());
   }
 
@@ -271,7 +272,7 @@ final class EpochLoopTest {
   @Test
   void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
     append("a");
-    pointer().record(Attempts.of(1).failed("IOException", "no room", 1).began());
+    pointer().record(Attempts.of(1).failed("IOException", "no room", 1).running(null));
     local.close();
     open();
     List<Attempts> seen = new CopyOnWriteArrayList<>();

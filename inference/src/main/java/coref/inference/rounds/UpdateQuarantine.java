@@ -1,0 +1,141 @@
+package coref.inference.rounds;
+
+import coref.inference.decisions.Ruling;
+import coref.inference.rounds.Recovery.Action;
+import coref.inference.rows.Change;
+import coref.inference.rows.Lookup;
+import coref.inference.rows.Quarantined;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Quarantine;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * Moves mentions into the quarantine and out of it, between {@link Admit} and {@link Dispatch}.
+ *
+ * <p>A quarantined mention keeps its text, but every stage sees a {@linkplain Mention#placeholder
+ * placeholder} instead. So entering and leaving are both revisions, and the later stages need no
+ * other case. A placeholder has no keys and stays alone, and a mention that is alone scores 0
+ * whatever its text, so the score stays exact.
+ *
+ * @param recovery null in an ordinary pass
+ */
+record UpdateQuarantine(Resolution previous, Recovery recovery) implements Stage {
+  static final String MENTIONS = "quarantined";
+  static final String PENDING = "quarantine_pending";
+
+  /** A ruling is quarantined by way of its mentions: decisions on those are not enforced. */
+  static void sendMentionsOf(Ruling ruling, Mail mail) {
+    for (String id : ruling.decision().mentions()) {
+      mail.post(Channels.SUSPECTS, Lookup.keyOf(id)).string(id);
+    }
+  }
+
+  /** The counts after a pass with this tally. */
+  static Quarantine after(Quarantine before, Tally totals) {
+    return new Quarantine(
+        before.mentions() + totals.get(MENTIONS),
+        before.pending() + totals.get(PENDING),
+        before.retryRequests());
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Editor editor = new Editor(shard, tally);
+    if (previous.quarantine().mentions() > 0) {
+      editor.changed().forEach(editor::releaseIfRevised);
+    }
+    if (recovery == null) {
+      return;
+    }
+    Unsealing.clear(shard);
+    if (previous.restless() > 0) {
+      shard.clear(Tables.RESTLESS);
+    }
+    if (recovery.quarantines()) {
+      mail.each(
+          Channels.SUSPECTS, (key, in) -> editor.markChanged(editor.lookup.handleOf(in.string())));
+      editor.changed().forEach(editor::quarantine);
+    } else if (recovery.action() == Action.CONFIRM) {
+      editor.pending().forEach(editor::quarantine);
+    } else if (recovery.action() == Action.RETRY) {
+      editor.pending().forEach(editor::release);
+    }
+  }
+
+  /** Writes one shard's rows, and tallies how the counts change. */
+  private final class Editor {
+    private final Shard shard;
+    private final Lookup lookup;
+    private final Tally tally;
+    private final long requests = previous.quarantine().retryRequests();
+
+    Editor(Shard shard, Tally tally) {
+      this.shard = shard;
+      this.lookup = new Lookup(shard, previous);
+      this.tally = tally;
+    }
+
+    LongList changed() {
+      LongList handles = new LongArrayList();
+      shard.scan(Tables.CHANGES, (handle, row) -> handles.add(handle));
+      return handles;
+    }
+
+    LongList pending() {
+      LongList handles = new LongArrayList();
+      Quarantined.forEachPending(shard, recovery.keys(), requests, handles::add);
+      return handles;
+    }
+
+    /** A new body gets a chance of its own. What it replaces is the placeholder. */
+    void releaseIfRevised(long handle) {
+      if (lookup.isQuarantined(handle)) {
+        Change change = Change.fromRow(shard.get(Tables.CHANGES, handle));
+        Mention placeholder = Mention.placeholder(change.replaced().type());
+        shard.put(Tables.CHANGES, handle, new Change(change.before(), placeholder).toRow());
+        remove(handle);
+      }
+    }
+
+    /** Has an old mention taken out of its entity, as it was summarized until now. */
+    void markChanged(long handle) {
+      if (shard.get(Tables.CHANGES, handle) == null && lookup.assignment(handle) != null) {
+        Change change = new Change(lookup.assignment(handle), lookup.evidence(handle));
+        shard.put(Tables.CHANGES, handle, change.toRow());
+      }
+    }
+
+    void release(long handle) {
+      markChanged(handle);
+      remove(handle);
+    }
+
+    void quarantine(long handle) {
+      remove(handle);
+      long failedAt = recovery.action() == Action.SUSPECT ? Quarantined.SUSPECT : requests;
+      Quarantined entry = new Quarantined(failedAt, recovery.error());
+      shard.put(Tables.QUARANTINE, handle, entry.toRow());
+      count(entry, 1);
+    }
+
+    private void remove(long handle) {
+      byte[] row = shard.get(Tables.QUARANTINE, handle);
+      if (row != null) {
+        shard.delete(Tables.QUARANTINE, handle);
+        count(Quarantined.fromRow(row), -1);
+      }
+    }
+
+    private void count(Quarantined entry, int sign) {
+      tally.add(MENTIONS, sign);
+      tally.add(PENDING, entry.isPending(requests) ? sign : 0);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package coref.inference.rows;
+
+import coref.inference.stage.KeyRange;
+import coref.inference.stage.Rows;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import java.util.function.LongConsumer;
+
+/**
+ * Why a mention is in quarantine: a row of {@link Tables#QUARANTINE}.
+ *
+ * @param failedAt how many retries had been requested when it failed alone, or {@link #SUSPECT}
+ * @param error of the pass that it was in
+ */
+public record Quarantined(long failedAt, String error) {
+  /** It has only failed together with other mentions, and may be innocent. */
+  public static final long SUSPECT = -1;
+
+  /** Whether an epoch is going to try it again. */
+  public boolean isPending(long retryRequests) {
+    return failedAt < retryRequests;
+  }
+
+  /** Visits the handles of one shard's pending mentions in a range. */
+  public static void forEachPending(
+      Rows shard, KeyRange keys, long retryRequests, LongConsumer visitor) {
+    shard.scan(
+        Tables.QUARANTINE,
+        keys.first(),
+        keys.last(),
+        (handle, row) -> {
+          if (fromRow(row).isPending(retryRequests)) {
+            visitor.accept(handle);
+          }
+          return true;
+        });
+  }
+
+  public byte[] toRow() {
+    return new ByteWriter().signed(failedAt).string(error).toBytes();
+  }
+
+  public static Quarantined fromRow(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    return new Quarantined(in.signed(), in.string());
+  }
+}
