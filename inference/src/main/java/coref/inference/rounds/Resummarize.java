@@ -9,17 +9,19 @@ import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.Hashes;
 import coref.model.Model;
 import java.util.Arrays;
 
 /**
  * Summarizes the mentions of one slice of the entities, and sends them to {@link Rescore}. Slices
- * go by handle, so that the text is read in order. A slice that holds a very large entity or very
- * long mentions is cut short, and its remainder is taken in further passes.
+ * go by entity, so that most entities are written once. A slice that holds a very large entity or
+ * very long mentions is cut short, and its remainder is taken in further passes.
  *
  * @param context of the generation that is being filled. The other has the assignments
  * @param from for each shard, the first handle to look at, or {@link Ids#NONE} if it has finished
@@ -43,20 +45,18 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
     Lookup lookup = new Lookup(shard, context.tables());
     Bundles bundles = new Bundles(context, shard, mail);
     long maxMentions = (long) (SLACK * context.settings().sliceMentions());
-    long home = shard.sharding().firstKey(shard.index());
-    long span = shard.sharding().lastKey(shard.index()) - home;
-    long first = home + slice.first(span);
-    long last = home + slice.last(span);
+    long first = slice.first(Long.MAX_VALUE);
+    long last = slice.last(Long.MAX_VALUE);
     long[] mentions = {0};
     long[] bytes = {0};
     long[] next = {Ids.NONE};
     shard.scan(
         Tables.of(1 - context.generation()).assignments(),
-        Math.max(start, first),
-        last,
+        start,
+        Long.MAX_VALUE,
         (handle, row) -> {
           long entity = Assignment.fromRow(row).entity();
-          long turn = handle;
+          long turn = Sharding.key(Hashes.of(entity, 0));
           byte[] body = turn < first || turn > last ? null : shard.get(Tables.MENTIONS, handle);
           if (body == null) {
             return true;
