@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.PartitionPruningRDD;
 import org.apache.spark.storage.StorageLevel;
-import org.apache.spark.util.CollectionAccumulator;
 import scala.Function1;
 
 /**
@@ -26,15 +27,19 @@ import scala.Function1;
  * recomputation of lost output are Spark's. Tallies return by accumulator.
  */
 public final class SparkWorkers implements Workers, AutoCloseable {
+  private static final long POLL_MILLIS = 100;
+  private static final long LAST_COUNT_MILLIS = 1_000;
+
   private final JavaSparkContext spark;
   private final ShuffleLayout layout;
   private final TaskFailures failures = new TaskFailures();
   private final List<CompletedStage> completed = new ArrayList<>();
+  private final List<Future<Long>> jobs = new ArrayList<>();
   private final List<Shuffle> shuffles = new ArrayList<>();
   private final List<JavaRDD<byte[]>> cached = new ArrayList<>();
 
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
-  private final List<CollectionAccumulator<TaskReport>> reports = new ArrayList<>();
+  private final List<TaskReports> reports = new ArrayList<>();
 
   /** The shards with the writes of all stages so far. */
   private JavaRDD<ShardState> written;
@@ -68,13 +73,14 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   @Override
   public Tally run(Stage stage) {
     long began = System.nanoTime();
-    CollectionAccumulator<TaskReport> accumulator = spark.sc().collectionAccumulator();
+    TaskReports accumulator = new TaskReports(layout.shards());
+    spark.sc().register(accumulator);
     reports.add(accumulator);
     JavaRDD<byte[]> output =
         shuffle(
             delivered.mapPartitionsToPair(new StageTask(stage, layout, accumulator)),
             layout.partitions());
-    materialize(stage.name(), output);
+    materialize(stage.name(), output, accumulator);
 
     List<TaskReport> inOrderOfArrival = accumulator.value();
     TaskReport[] byShard = new TaskReport[layout.shards()];
@@ -94,15 +100,24 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     return tally;
   }
 
-  /** Only an action starts a map stage, so this one counts a partition that is always empty. */
-  private void materialize(String name, JavaRDD<byte[]> output) {
+  /**
+   * Only an action starts a map stage, so this one counts a partition that is always empty. Nothing
+   * waits for that count, which is a further Spark stage.
+   */
+  private void materialize(String name, JavaRDD<byte[]> output, TaskReports accumulator) {
     int empty = layout.emptyPartition();
     spark.setInterruptOnCancel(true);
     spark.setJobDescription(name);
     Future<Long> job = select(output, new ShuffleLayout.Range(empty, empty + 1)).countAsync();
     failures.watch(job);
+    jobs.add(job);
     try {
-      job.get();
+      while (!accumulator.awaitAll(POLL_MILLIS)) {
+        if (job.isDone()) {
+          job.get();
+          return;
+        }
+      }
     } catch (ExecutionException | CancellationException e) {
       throw failures.explain(name, e);
     } catch (InterruptedException e) {
@@ -184,12 +199,27 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     if (spark.sc().isStopped()) {
       return;
     }
+    endJobs();
     cached.forEach(writes -> writes.unpersist(false));
     for (Shuffle shuffle : shuffles) {
       // Spark would clean all ancestors too, once for every path to them, and the paths double
       // with each stage. It stops at an RDD that is marked as persistent. Nothing is stored.
       shuffle.input().persist(StorageLevel.DISK_ONLY());
       shuffle.output().rdd().cleanShuffleDependencies(false);
+    }
+  }
+
+  /** A count that outlived its shuffle would have Spark compute all the stages again. */
+  private void endJobs() {
+    for (Future<Long> job : jobs) {
+      try {
+        job.get(LAST_COUNT_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (ExecutionException | CancellationException | TimeoutException e) {
+        job.cancel(true);
+      } catch (InterruptedException e) {
+        job.cancel(true);
+        Thread.currentThread().interrupt();
+      }
     }
   }
 }

@@ -66,7 +66,13 @@ public final class DistributorChildren {
             "distributor",
             candidateMain,
             Math.max(MIN_HEAP_MB, node.memoryMb() * DISTRIBUTOR_PERCENT / 100),
-            List.of("-Xmn48m", GIVE_BACK_AT_ONCE, KEEP_LITTLE_FREE),
+            node.cores() == 1 && !Driver.usesShifts(node)
+                ? List.of(
+                    "-Xmn48m",
+                    GIVE_BACK_AT_ONCE,
+                    KEEP_LITTLE_FREE,
+                    coref.cluster.node.Jvm.QUICK_COMPILER_ONLY)
+                : List.of("-Xmn48m", GIVE_BACK_AT_ONCE, KEEP_LITTLE_FREE),
             environment,
             members -> members.voters().contains(node.address())));
     return children;

@@ -32,9 +32,13 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   @Override
-  public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
-    liveHostById.put(event.executorId(), event.executorInfo().executorHost());
-    addIfComplete(event.executorId());
+  public void onExecutorAdded(SparkListenerExecutorAdded event) {
+    add(event.executorId(), event.executorInfo().executorHost());
+  }
+
+  synchronized void add(String id, String host) {
+    liveHostById.put(id, host);
+    addIfComplete(id);
   }
 
   private void addIfComplete(String id) {
@@ -46,9 +50,13 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   @Override
-  public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
-    liveHostById.remove(event.executorId());
-    if (byNode.values().removeIf(executor -> executor.id.equals(event.executorId()))) {
+  public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+    remove(event.executorId());
+  }
+
+  synchronized void remove(String id) {
+    liveHostById.remove(id);
+    if (byNode.values().removeIf(executor -> executor.id.equals(id))) {
       changedNanos = System.nanoTime();
     }
   }

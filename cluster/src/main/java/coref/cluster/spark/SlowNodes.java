@@ -1,54 +1,65 @@
 package coref.cluster.spark;
 
-import coref.spark.CompletedStage;
 import coref.spark.TaskReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /**
- * The nodes that took at least twice the usual time for their tasks in the last epoch. Speculation
- * rescues one stage at a time, and each rescue costs a second or more. So the next epoch prefers
- * other holders for some of such a node's shards.
+ * The nodes that tasks should not prefer. Speculation rescues one stage at a time, and each rescue
+ * costs seconds. So a node that straggles in two stages in a row is passed over for a minute.
  */
 final class SlowNodes {
-  private static final double MIN_SLOWDOWN = 2;
+  private static final int STAGES_IN_A_ROW = 2;
+  private static final Duration AVOID_FOR = Duration.ofMinutes(1);
 
-  /** Added to both sides of the ratio, so that a tiny epoch says little. */
-  private static final double PRIOR_NANOS = Duration.ofMillis(500).toNanos();
+  /** A straggler takes this many times the usual time for a task, and the margin on top. */
+  private static final int MIN_SLOWDOWN = 3;
 
-  private volatile Map<String, Double> slowdowns = Map.of();
+  private static final Duration MARGIN = Duration.ofMillis(500);
 
-  /** A node that had no tasks is taken to be half as slow as before, and so is tried again. */
-  void observe(List<CompletedStage> epoch, UnaryOperator<String> nodeOfExecutor) {
-    Map<String, Double> taken = new HashMap<>();
-    Map<String, Double> usual = new HashMap<>();
-    for (CompletedStage stage : epoch) {
-      Map<String, LongSummaryStatistics> byNode = new HashMap<>();
-      for (TaskReport task : stage.tasks()) {
-        byNode
-            .computeIfAbsent(
-                nodeOfExecutor.apply(task.executor()), any -> new LongSummaryStatistics())
-            .accept(task.stageNanos() + task.exchangeNanos());
-      }
-      double[] sorted =
-          byNode.values().stream().mapToDouble(SlowNodes::ordinary).sorted().toArray();
-      byNode.forEach(
-          (node, tasks) -> {
-            taken.merge(node, ordinary(tasks), Double::sum);
-            usual.merge(node, sorted[(sorted.length - 1) / 2], Double::sum);
-          });
+  /** Beyond one node in so many, their shards would overload the rest. */
+  private static final int NODES_PER_AVOIDED = 4;
+
+  private final LongSupplier nanoTime;
+  private final Map<String, Integer> lateInARow = new HashMap<>();
+  private final Map<String, Long> avoidedSince = new TreeMap<>();
+
+  SlowNodes(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
+
+  /**
+   * Takes note of a stage.
+   *
+   * @param runners the nodes that its tasks preferred. One that finished none was overtaken
+   */
+  synchronized void observe(
+      Set<String> runners, List<TaskReport> tasks, UnaryOperator<String> nodeOfExecutor) {
+    Map<String, LongSummaryStatistics> byNode = new HashMap<>();
+    for (TaskReport task : tasks) {
+      byNode
+          .computeIfAbsent(
+              nodeOfExecutor.apply(task.executor()), any -> new LongSummaryStatistics())
+          .accept(task.stageNanos() + task.exchangeNanos());
     }
-    Map<String, Double> next = new TreeMap<>();
-    slowdowns.forEach((node, before) -> next.put(node, before / 2));
-    taken.forEach(
-        (node, nanos) -> next.put(node, (nanos + PRIOR_NANOS) / (usual.get(node) + PRIOR_NANOS)));
-    next.values().removeIf(slowdown -> slowdown < MIN_SLOWDOWN);
-    slowdowns = next;
+    double[] sorted = byNode.values().stream().mapToDouble(SlowNodes::ordinary).sorted().toArray();
+    double limit = MIN_SLOWDOWN * sorted[(sorted.length - 1) / 2] + MARGIN.toNanos();
+    for (String node : runners) {
+      if (byNode.containsKey(node) && ordinary(byNode.get(node)) < limit) {
+        lateInARow.remove(node);
+      } else if (lateInARow.merge(node, 1, Integer::sum) >= STAGES_IN_A_ROW
+          && nodes().size() < Math.max(1, runners.size() / NODES_PER_AVOIDED)) {
+        lateInARow.remove(node);
+        avoidedSince.put(node, nanoTime.getAsLong());
+      }
+    }
   }
 
   /** The mean of all but the slowest task, since a heavy shard is slow anywhere. */
@@ -58,16 +69,8 @@ final class SlowNodes {
         : (tasks.getSum() - tasks.getMax()) / (tasks.getCount() - 1.0);
   }
 
-  /** As if it had just been found slow. */
-  void expect(String node) {
-    slowdowns = Map.of(node, 2 * MIN_SLOWDOWN);
-  }
-
-  double slowdown(String node) {
-    return slowdowns.getOrDefault(node, 1.0);
-  }
-
-  List<String> nodes() {
-    return List.copyOf(slowdowns.keySet());
+  synchronized List<String> nodes() {
+    avoidedSince.values().removeIf(since -> nanoTime.getAsLong() - since > AVOID_FOR.toNanos());
+    return List.copyOf(avoidedSince.keySet());
   }
 }

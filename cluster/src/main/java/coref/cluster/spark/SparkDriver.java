@@ -2,6 +2,7 @@ package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
 import coref.inference.stage.Sharding;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -40,7 +42,7 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
   private final ExecutorRegistry executors = new ExecutorRegistry();
-  private final SlowNodes slowNodes = new SlowNodes();
+  private final SlowNodes slowNodes = new SlowNodes(System::nanoTime);
   private final Thread starter = new Thread(this::start, "spark-start");
   private long attempts;
   private volatile Supplier<Placement> placement = () -> Placement.NONE;
@@ -112,12 +114,6 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
     this.placement = placement;
   }
 
-  /** Gives a node few shards at first, and more as it proves to manage them. */
-  @Override
-  public void expectSlow(String node) {
-    slowNodes.expect(node);
-  }
-
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
     try {
@@ -129,9 +125,10 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
       throw new InterruptedIOException("Stopped while waiting for executors");
     }
     stageFailed = false;
-    Locality locality = new Locality(executors, placement.get(), slowNodes::slowdown);
+    Locality locality = new Locality(executors, placement.get(), slowNodes.nodes());
     return new Attempt(
-        new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts, locality::of).toJavaRDD()));
+        new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts, locality::of).toJavaRDD()),
+        locality);
   }
 
   /** Waiting for a JVM to start is cheaper than fetching its shards elsewhere. */
@@ -152,8 +149,10 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
   /** One attempt at an epoch. */
   private final class Attempt implements EpochWorkers {
     private final SparkWorkers workers;
+    private final Locality locality;
 
-    Attempt(SparkWorkers workers) {
+    Attempt(SparkWorkers workers, Locality locality) {
+      this.locality = locality;
       this.workers = workers;
     }
 
@@ -166,7 +165,12 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
     public Tally run(Stage next) {
       stage = next.name();
       try {
-        return workers.run(next);
+        Set<String> runners = locality.runners();
+        Tally tally = workers.run(next);
+        slowNodes.observe(
+            runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
+        locality.avoid(slowNodes.nodes());
+        return tally;
       } catch (StageFailedException e) {
         stageFailed = true;
         throw e;
@@ -188,7 +192,6 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
 
     @Override
     public void close() {
-      slowNodes.observe(workers.completed(), executors::nodeOf);
       workers.close();
     }
   }
@@ -199,7 +202,7 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
     return executors.nodes();
   }
 
-  /** The nodes that have lately taken twice as long as others, and so run fewer shards. */
+  /** The nodes whose shards run on their other holders for now. */
   @Override
   public List<String> slow() {
     return slowNodes.nodes();

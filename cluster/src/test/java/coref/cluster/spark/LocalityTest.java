@@ -1,0 +1,93 @@
+package coref.cluster.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.stage.Tally;
+import coref.spark.TaskReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 is held by node_0 and node_1. */
+final class LocalityTest {
+  private static final int NODES = 4;
+  private static final Set<String> RUNNERS = Set.of("0", "1", "2", "3");
+
+  private final ExecutorRegistry executors = new ExecutorRegistry();
+  private final AtomicLong clock = new AtomicLong();
+  private final SlowNodes slow = new SlowNodes(clock::get);
+
+  @BeforeEach
+  void startExecutors() {
+    IntStream.range(0, NODES).forEach(node -> start("" + node, node));
+  }
+
+  @Test
+  void aTaskPrefersItsRunnersExecutorAndThenTheOtherHoldersHost() {
+    assertThat(newEpoch().of(0)).containsExactly("executor_host0_0", "host1");
+  }
+
+  @Test
+  void aShardStaysWithItsOtherHolderUntilTheEpochEnds() {
+    Locality epoch = newEpoch();
+    executors.remove("0");
+    assertThat(epoch.of(0)).containsExactly("executor_host1_1");
+    start("4", 0);
+    assertThat(epoch.of(0)).containsExactly("executor_host1_1");
+    assertThat(newEpoch().of(0)).containsExactly("executor_host0_4", "host1");
+  }
+
+  @Test
+  void aSlowNodeRunsOnlyWhatNoOtherHolderCan() {
+    Locality epoch = newEpoch();
+    epoch.avoid(List.of("node_0"));
+    assertThat(epoch.runners()).doesNotContain("node_0");
+    executors.remove("1");
+    assertThat(epoch.of(0)).containsExactly("executor_host0_0");
+    executors.remove("0");
+    assertThat(epoch.of(0)).isEmpty();
+  }
+
+  @Test
+  void aNodeIsSlowAfterTwoLateStagesInARowAndForAMinute() {
+    observe(9, 1, 1, 1);
+    observe(1, 1, 1, 1);
+    observe(9, 1, 1, 1);
+    assertThat(slow.nodes()).isEmpty();
+    observe(9, 1, 1, 1);
+    assertThat(slow.nodes()).containsExactly("0");
+    clock.set(Duration.ofSeconds(61).toNanos());
+    assertThat(slow.nodes()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatFinishesNoTaskIsLateButFewAreAvoided() {
+    observe(1, 1);
+    observe(1, 1);
+    assertThat(slow.nodes()).hasSize(1).isSubsetOf("2", "3");
+  }
+
+  private void observe(int... secondsByNode) {
+    List<TaskReport> tasks =
+        IntStream.range(0, secondsByNode.length)
+            .mapToObj(
+                n ->
+                    new TaskReport(
+                        n, "" + n, new Tally(), secondsByNode[n] * 1_000_000_000L, 0, 0, 0))
+            .toList();
+    slow.observe(RUNNERS, tasks, executor -> executor);
+  }
+
+  private void start(String executor, int node) {
+    executors.onExecutorReady(executor, SparkRig.name(node));
+    executors.add(executor, "host" + node);
+  }
+
+  private Locality newEpoch() {
+    return new Locality(executors, SparkRig.placement(NODES, 3 * NODES), List.of());
+  }
+}
