@@ -4,6 +4,7 @@ import coref.cluster.placement.Placement;
 import coref.cluster.placement.Runners;
 import coref.cluster.spark.ExecutorRegistry.Executor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,8 +34,10 @@ final class Locality {
       // A name of its own keeps a shard without any from being balanced against the others.
       candidates.add(nodes.isEmpty() ? List.of("#" + shard) : nodes);
     }
-    for (List<String> nodes : Runners.balance(candidates, node -> 1)) {
-      chosen.add(nodes.stream().map(executors::usableOn).flatMap(Optional::stream).toList());
+    for (List<String> balanced : Runners.balance(candidates, node -> 1)) {
+      List<Executor> holders = new ArrayList<>(onHolders(chosen.size()));
+      holders.sort(Comparator.comparing(holder -> !holder.node().equals(balanced.get(0))));
+      chosen.add(holders);
     }
   }
 

@@ -68,6 +68,8 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
       JavaSparkContext started = new JavaSparkContext(conf.setMaster(awaitMaster()));
       LOG.info("Registered with Spark as {}", started.sc().applicationId());
       spark = started;
+    } catch (InterruptedException e) {
+      LOG.debug("Closed before a master answered", e);
     } catch (Exception e) {
       LOG.error("Spark did not start", e);
     }

@@ -53,6 +53,14 @@ final class LocalityTest {
   }
 
   @Test
+  void aSlowHolderGoesBeforeOneThatHasJustLostItsExecutor() {
+    Locality epoch = new Locality(executors, SparkRig.placement(NODES, NODES), List.of("node_1"));
+    executors.remove("0");
+    start("4", 0);
+    assertThat(epoch.of(0)).containsExactly("executor_host1_1");
+  }
+
+  @Test
   void aNodeIsSlowAfterTwoLateStagesInARowAndForAMinute() {
     observe(9, 1, 1, 1);
     observe(1, 1, 1, 1);
