@@ -91,7 +91,7 @@ public record Mention(
   }
 
   /** The id, type and name in the binary form, as a mention that has nothing else. */
-  static Mention readHead(ByteReader in) {
+  public static Mention readHead(ByteReader in) {
     String id = in.string();
     Type type = (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
     in.signed();

@@ -94,7 +94,7 @@ public final class Model {
               persons.estimate(model.resolve(persons, model.persons, search)),
               companies.estimate(model.resolve(companies, model.companies, search)));
     }
-    return model;
+    return ofOneSource(sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
   }
 
   private static Model ofOneSource(Sample sample, Weights persons, Weights companies) {

@@ -1,5 +1,9 @@
 package coref.model;
 
+import coref.model.factors.Weights;
+
+import coref.model.fitting.WordCounts;
+
 import coref.model.features.Features;
 import coref.model.features.Name;
 import coref.model.features.Words;
@@ -26,6 +30,9 @@ public final class Sample {
   private static final int BY_CLAN = 15_000;
   private static final int PER_CLAN = 400;
 
+  /** If one mention in so many is drawn, an unlisted word may have a hundred mentions. */
+  private static final int THIN = 50;
+
   /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
   private static final int MOST_BYTES = 1 << 13;
 
@@ -34,6 +41,7 @@ public final class Sample {
   private final long[] offered = new long[Mention.Type.values().length];
   private final Reservoir uniform;
   private final Reservoir clans;
+  private WordCounts words = new WordCounts();
 
   /**
    * An empty sample of one of {@code parts} equal, random shares of a corpus. All parts together
@@ -115,6 +123,22 @@ public final class Sample {
   /** How many mentions were offered, kept or not. */
   public long offered() {
     return offered[0] + offered[1];
+  }
+
+  /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */
+  public boolean isThin() {
+    return offered() > THIN * UNIFORM;
+  }
+
+  /** Gives it the counts of the whole corpus. */
+  public void setWords(WordCounts words) {
+    this.words = words;
+  }
+
+  /** The weights that were fitted to it, with what the counts of the whole corpus add. */
+  Weights refine(Weights weights) {
+    Mention.Type type = weights.person() ? Mention.Type.PERSON : Mention.Type.COMPANY;
+    return words.refine(weights, type, offered[type.ordinal()]);
   }
 
   /** Takes the sample for one of a corpus so many times as large, which is yet to come. */

@@ -20,6 +20,7 @@ final class Channels {
   static final int MENTIONS_TO_UNSEAL = 15;
   static final int LIFTED = 22;
   static final int ESCORTS = 23;
+  static final int WORDS = 24;
   static final int SUSPECTS = 31;
 
   private Channels() {}

@@ -1,5 +1,7 @@
 package coref.inference.rounds;
 
+import coref.model.fitting.WordCounts;
+
 import coref.inference.hierarchy.Part;
 import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
@@ -23,9 +25,13 @@ public final class Fitting {
   static SampleBySource survey(Workers workers, Tally counts) {
     List<Sample> pooled = survey(workers, Sources.ONE, counts).samples();
     Sources sources = pooled.get(0).sources();
-    return sources.count() == 1
-        ? new SampleBySource(sources, pooled)
-        : survey(workers, sources, new Tally());
+    SampleBySource sample = sources.count() == 1 ? new SampleBySource(sources, pooled) : survey(workers, sources, new Tally());
+    List<Sample> thin = sample.samples().stream().filter(Sample::isThin).toList();
+    if (!thin.isEmpty()) {
+      WordCounts words = CountWords.runOn(workers);
+      thin.forEach(own -> own.setWords(words));
+    }
+    return sample;
   }
 
   private static SampleBySource survey(Workers workers, Sources sources, Tally counts) {

@@ -30,6 +30,10 @@ public record FieldWeights(
     return Field.isWhole(token) ? unlistedWhole : unlisted;
   }
 
+  FieldWeights withUnlisted(double nats) {
+    return new FieldWeights(number,token, nats, unlistedWhole, hit, miss, trust, given);
+  }
+
   /** The most that this field adds to another. */
   double given(FieldWeights other) {
     return other.number < given.length ? given[other.number] : Double.MAX_VALUE;

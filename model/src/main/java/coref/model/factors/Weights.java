@@ -63,6 +63,17 @@ public record Weights(
         > strangers / 2;
   }
 
+  /** In nats: the rarity of a name's word that is not listed. */
+  public double unlistedWord() {
+    return field(Marks.WORD).unlisted();
+  }
+
+  public Weights withUnlistedWord(double nats) {
+    Map<String, FieldWeights> changed = new HashMap<>(fields);
+    changed.put(Marks.WORD, field(Marks.WORD).withUnlisted(nats));
+    return new Weights(person, strangers, against, noise, rarities, changed);
+  }
+
   /** A key that the fit never saw is evidence, but never enough by itself. */
   FieldWeights field(String key) {
     FieldWeights field = fields.get(key);
