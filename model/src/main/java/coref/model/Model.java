@@ -1,5 +1,6 @@
 package coref.model;
 
+import coref.model.factors.Marks;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.fitting.Fit;
@@ -13,10 +14,16 @@ public final class Model {
   /** Scores are integers in units of one nat divided by this. */
   public static final int NAT = 1024;
 
+  /** The {@linkplain #kindOf kind} of the mentions of each type's largest source. */
+  public static final int MAIN_SOURCE = 0;
+
+  /** That of mentions that are laid out as no source's were at the fit. */
+  public static final int UNFAMILIAR = 1;
+
   private static final int MAGIC = 0x4c444d43;
 
   /** Raise it whenever the bytes, the features or the factors change. */
-  private static final int FORMAT = 17;
+  private static final int FORMAT = 18;
 
   /** More rounds change little, and let relatives pass for noise. */
   private static final int ROUNDS = 4;
@@ -94,7 +101,8 @@ public final class Model {
               persons.estimate(model.resolve(persons, model.persons, search)),
               companies.estimate(model.resolve(companies, model.companies, search)));
     }
-    return ofOneSource(sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
+    return ofOneSource(
+        sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
   }
 
   private static Model ofOneSource(Sample sample, Weights persons, Weights companies) {
@@ -118,9 +126,28 @@ public final class Model {
     return mention.isPlaceholder() ? summary.blanked() : summary;
   }
 
-  /** False if the mention is laid out as no source's was at the fit. Many such call for a refit. */
-  public boolean isFamiliar(Mention mention) {
-    return sources.isFamiliar(mention);
+  /**
+   * A number for the mention's type and source: {@link #MAIN_SOURCE}, {@link #UNFAMILIAR}, or a
+   * higher one for each other source.
+   */
+  public int kindOf(Mention mention) {
+    if (!sources.isFamiliar(mention)) {
+      return UNFAMILIAR;
+    }
+    int source = sources.of(mention);
+    return source == 0 ? MAIN_SOURCE : 2 * source + mention.type().ordinal();
+  }
+
+  /** About how many mentions of a kind, other than the main one, the corpus had at the fit. */
+  public long fittedOf(int kind) {
+    return kind == UNFAMILIAR
+        ? 0
+        : (long)
+            StrictMath.exp(
+                weights(Mention.Type.values()[kind % 2])
+                    .get(kind / 2)
+                    .rarities()
+                    .get(Marks.MENTIONS, 0));
   }
 
   /** Those of the mention's type and source. */

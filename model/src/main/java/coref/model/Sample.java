@@ -1,15 +1,13 @@
 package coref.model;
 
 import coref.model.factors.Weights;
-
-import coref.model.fitting.WordCounts;
-
 import coref.model.features.Features;
 import coref.model.features.Name;
 import coref.model.features.Words;
 import coref.model.fitting.Fit;
 import coref.model.fitting.Observation;
 import coref.model.fitting.Reservoir;
+import coref.model.fitting.WordCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -112,7 +112,10 @@ class SourcesTest {
   @Test
   void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
     Model before = fit(REGISTER);
-    assertThat(REGISTER).allMatch(before::isFamiliar).allMatch(MIXED::isFamiliar);
-    assertThat(AUTHORS).noneMatch(before::isFamiliar).allMatch(MIXED::isFamiliar);
+    assertThat(REGISTER)
+        .allMatch(
+            m -> before.kindOf(m) == Model.MAIN_SOURCE && MIXED.kindOf(m) == Model.MAIN_SOURCE);
+    assertThat(AUTHORS).allMatch(m -> before.kindOf(m) == Model.UNFAMILIAR);
+    assertThat(AUTHORS).allMatch(m -> MIXED.kindOf(m) > Model.UNFAMILIAR);
   }
 }

@@ -52,8 +52,10 @@ record Dispatch(Context context, String storedUnder) implements Stage {
         Tables.CHANGES,
         (handle, row) -> {
           Change change = Change.fromRow(row);
-          Summary summary = model.summarize(lookup.evidence(handle));
+          Mention mention = lookup.evidence(handle);
+          Summary summary = model.summarize(mention);
           if (change.before() == null) {
+            SourceGrowth.count(handle, mention, model, tally);
             departures.arrivals.add(Arrival.held(handle, summary, mail.budget()));
           } else {
             departures.revise(handle, former.summarize(change.replaced()), summary);

@@ -81,10 +81,12 @@ public final class Distributor {
     if (recovery == null) {
       state = refitting.amend(state, CountBearers.reported(admitted));
     }
+    Tally dispatched = admitted;
     if (!stays || !state.model().equals(storedUnder)) {
       // It drops the messages of an earlier Dispatch. With no entities, none is stored otherwise.
       String former = (known == null ? state.model() : storedUnder).address();
-      totals.add(workers.run(new Dispatch(context(epoch, state), former)));
+      dispatched = workers.run(new Dispatch(context(epoch, state), former));
+      totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);
     boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
@@ -96,7 +98,11 @@ public final class Distributor {
     rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
     rounds.forEach(totals::add);
     long score = state.score() + totals.get(Counts.GAIN);
-    state = new State(state.model(), state.generation(), score, state.refit());
+    Fitted model = state.model();
+    if (!refitted) {
+      model = model.withArrived(SourceGrowth.add(model.arrived(), dispatched));
+    }
+    state = new State(model, state.generation(), score, state.refit());
     if (recovery != null) {
       state = refitting.duringRecovery(workers, state, size, epoch, recovery);
     } else if (given == null) {

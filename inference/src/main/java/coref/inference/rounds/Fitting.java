@@ -1,7 +1,5 @@
 package coref.inference.rounds;
 
-import coref.model.fitting.WordCounts;
-
 import coref.inference.hierarchy.Part;
 import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
@@ -14,6 +12,7 @@ import coref.model.Sample;
 import coref.model.SampleBySource;
 import coref.model.Sources;
 import coref.model.Summary;
+import coref.model.fitting.WordCounts;
 import java.util.ArrayList;
 import java.util.List;
 

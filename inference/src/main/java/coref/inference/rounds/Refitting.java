@@ -165,7 +165,8 @@ final class Refitting {
                 models.save(model),
                 old.corpusSize(),
                 old.companies(),
-                old.madeFor());
+                old.madeFor(),
+                old.arrived());
     return new State(amended, state.generation, state.score, refit);
   }
 
@@ -186,7 +187,8 @@ final class Refitting {
     } else if (state.is(Phase.DUE)
         || (state.refit == null
             && (size.mentions < state.model.madeFor()
-                || isOutgrown(state.model, previous, size)))) {
+                || isOutgrown(state.model, previous, size)
+                || hasNewSource(state.model, size)))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
     RefitRoom room = models.roomForRefit();
@@ -252,6 +254,11 @@ final class Refitting {
     return size.hasGrown(growth, model);
   }
 
+  private boolean hasNewSource(Fitted model, Size size) {
+    return !model.arrived().isEmpty()
+        && SourceGrowth.callsForFit(model.arrived(), models.load(model.address()), size.mentions);
+  }
+
   /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
   private static Refit awaitLull(Refit due, boolean quiet) {
     Slice lull = new Slice(0, QUIET_EPOCHS);
@@ -287,7 +294,11 @@ final class Refitting {
     Fitted old = state.model;
     boolean ofItsSize =
         old.madeFor() <= surveyed.mentions && surveyed.mentions < GROWTH * old.madeFor();
-    boolean stays = ofItsSize && !trial.isWorthRescoring();
+    // The trial would average a new source's errors away, if the fit could not tell it apart.
+    boolean stays =
+        ofItsSize
+            && !trial.isWorthRescoring()
+            && !SourceGrowth.hasUnfamiliar(old.arrived(), surveyed.mentions);
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     Fitted tried =
         new Fitted(

@@ -2,6 +2,8 @@ package coref.inference.rows;
 
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -85,10 +87,30 @@ public record Resolution(
    * on, and how many of those were of companies.
    *
    * @param madeFor the size of the corpus that its weights assume
+   * @param arrived since it was fitted or last tried: about how many mentions of each {@linkplain
+   *     coref.model.Model#kindOf kind} but the main one
    */
   public record Fitted(
-      String version, String address, long corpusSize, long companies, long madeFor)
-      implements Serializable {}
+      String version,
+      String address,
+      long corpusSize,
+      long companies,
+      long madeFor,
+      Map<Integer, Long> arrived)
+      implements Serializable {
+    /** The counts are null in a snapshot of an older version. */
+    public Fitted {
+      arrived = arrived == null ? new TreeMap<>() : new TreeMap<>(arrived);
+    }
+
+    public Fitted(String version, String address, long corpusSize, long companies, long madeFor) {
+      this(version, address, corpusSize, companies, madeFor, Map.of());
+    }
+
+    public Fitted withArrived(Map<Integer, Long> arrived) {
+      return new Fitted(version, address, corpusSize, companies, madeFor, arrived);
+    }
+  }
 
   /**
    * How far a refit has come.

@@ -206,6 +206,23 @@ final class DistributorTest {
   }
 
   @Test
+  void aNewKindOfSourceIsFittedWithoutARequestAndMoreOfTheOldKindIsNot() {
+    List<Mention> authors = new ArrayList<>();
+    for (Mention m : people.mentions("a", 900, 200)) {
+      Map<String, String> attrs = Map.of("journal", "Acta" + random.nextInt(3), "year", "2001");
+      authors.add(new Mention(m.id(), null, m.type(), m.name() + "escu", attrs, null));
+    }
+    try (Resolver resolver = new Resolver(3, 2, Settings.STANDARD, null)) {
+      String first = resolver.resolve(send(people.mentions("m", 4000, 900))).model().version();
+      assertThat(resolver.resolve(send(people.mentions("n", 900, 900))).model().version())
+          .isEqualTo(first);
+      resolver.resolve(send(authors));
+      assertThat(authors).noneMatch(m -> resolver.model().kindOf(m) == Model.UNFAMILIAR);
+      Audit.of(resolver, corpus);
+    }
+  }
+
+  @Test
   void theAnswerIsTheSameOnAnyNumberOfThreadsAndInAnyOrder() {
     List<Mention> mentions = new ArrayList<>(people.mentions("m", 4000, 900));
     send(mentions);

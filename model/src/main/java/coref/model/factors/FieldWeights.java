@@ -31,7 +31,7 @@ public record FieldWeights(
   }
 
   FieldWeights withUnlisted(double nats) {
-    return new FieldWeights(number,token, nats, unlistedWhole, hit, miss, trust, given);
+    return new FieldWeights(number, token, nats, unlistedWhole, hit, miss, trust, given);
   }
 
   /** The most that this field adds to another. */

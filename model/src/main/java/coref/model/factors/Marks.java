@@ -22,6 +22,9 @@ public final class Marks {
   /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
   public static final long ANY_SERIES = Hashes.of("\0series");
 
+  /** Lists the log of the number of mentions that the weights were fitted for. */
+  public static final long MENTIONS = Hashes.of("\0mentions");
+
   /** List the bonus and the penalty of {@link Documents}. */
   public static final long SAME_IN_DOCUMENT = Hashes.of("\0same in document");
 

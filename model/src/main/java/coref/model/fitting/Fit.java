@@ -74,6 +74,7 @@ public final class Fit {
 
     // The rest is measured with the weights so far.
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
+    census.rarities().put(Marks.MENTIONS, StrictMath.log1p((double) corpusSize));
     Series.list(observations, population, census.rarities());
     Namesakes.list(entities, population, soFar);
     DocumentFit.list(observations, population, soFar);

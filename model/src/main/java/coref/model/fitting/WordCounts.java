@@ -93,7 +93,8 @@ public final class WordCounts {
     public byte[] commonest(int shares) {
       long[] sorted = counts.values().longStream().map(Counter::mentionsOf).sorted().toArray();
       int room = MAX_LISTED / shares;
-      long least = Math.max(MIN_MENTIONS, sorted.length > room ? sorted[sorted.length - room - 1] + 1 : 0);
+      long least =
+          Math.max(MIN_MENTIONS, sorted.length > room ? sorted[sorted.length - room - 1] + 1 : 0);
       WordCounts share = new WordCounts();
       System.arraycopy(mentions, 0, share.mentions, 0, TYPES);
       counts.forEach((word, count) -> share.add(word, mentionsOf(count), least));
@@ -120,7 +121,11 @@ public final class WordCounts {
 
   private byte[] toBytes() {
     ByteWriter out = new ByteWriter().longs(mentions).longs(unlisted).longs(unlistedSquares);
-    listed.keySet().longStream().sorted().forEach(word -> out.fixed64(word).varint(listed.get(word)));
+    listed
+        .keySet()
+        .longStream()
+        .sorted()
+        .forEach(word -> out.fixed64(word).varint(listed.get(word)));
     return out.toBytes();
   }
 
