@@ -151,6 +151,11 @@ public final class Sample {
     return List.copyOf(new TreeMap<>(mentions(clans, type)).values());
   }
 
+  /** The mentions that were drawn uniformly. */
+  public List<Mention> drawn() {
+    return uniform.items().stream().map(bytes -> Mention.readFrom(new ByteReader(bytes))).toList();
+  }
+
   /** The sources that it shows. */
   public Sources sources() {
     Map<Long, Mention> all = new TreeMap<>();

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.rows.Lookup;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
@@ -7,6 +8,7 @@ import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.CommonValues;
 import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.Model;
@@ -20,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Finds the names and identifiers that far more entities have than the model believes, before the
@@ -135,6 +138,23 @@ record CountBearers(long mentions, double growth) implements Stage {
       shard.put(SAMPLES, value, row);
     }
     return sample;
+  }
+
+  /**
+   * The identifiers that a sample shows to be shared. A model that knows these from its fit never
+   * has to be amended for a value that much of the corpus already holds.
+   */
+  static CommonValues sharedIn(Stream<Mention> sample) {
+    Sender uses = new Sender(null);
+    sample.forEach(mention -> uses.offer(Lookup.keyOf(mention.id()), mention));
+    Map<Long, Long> bearers = new HashMap<>();
+    uses.byValue.forEach(
+        (value, found) -> {
+          if (found.sample.isShared()) {
+            bearers.put(value, (long) (found.sample.mentions() * ONE_IN));
+          }
+        });
+    return CommonValues.NONE.with(bearers);
   }
 
   /** The values that the stage reported, each with a high estimate of its bearers. */

@@ -31,9 +31,9 @@ record CountWords() implements Stage {
     shard.scan(
         Tables.MENTIONS,
         (handle, row) -> {
-if (shard.get(Tables.QUARANTINE, handle) == null) {
- counter.offer(Mention.readHead(new ByteReader(row)));
-}
+          if (shard.get(Tables.QUARANTINE, handle) == null) {
+            counter.offer(Mention.readHead(new ByteReader(row)));
+          }
           return true;
         });
     counter

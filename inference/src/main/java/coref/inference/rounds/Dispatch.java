@@ -17,6 +17,7 @@ import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +38,9 @@ import java.util.List;
  * Unsealing} has marked.
  *
  * @param storedUnder the address of the model under which the entities were stored
+ * @param unsealing false to drop the marks, which might be what made an epoch fail
  */
-record Dispatch(Context context, String storedUnder) implements Stage {
+record Dispatch(Context context, String storedUnder, boolean unsealing) implements Stage {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
   private static final int GROUP = 4096;
 
@@ -62,7 +64,7 @@ record Dispatch(Context context, String storedUnder) implements Stage {
           }
           return true;
         });
-    LongSortedSet again = Unsealing.marked(shard);
+    LongSortedSet again = unsealing ? Unsealing.marked(shard) : new LongRBTreeSet();
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(
           Tables.MENTIONS,

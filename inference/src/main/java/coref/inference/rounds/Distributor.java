@@ -64,7 +64,9 @@ public final class Distributor {
     boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));
     Tally admitted =
         workers.run(
-            stays ? admit.then(new Dispatch(context(epoch, state), known.address())) : admit);
+            stays
+                ? admit.then(new Dispatch(context(epoch, state), known.address(), recovery == null))
+                : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
     if (mentions == 0) {
@@ -85,7 +87,7 @@ public final class Distributor {
     if (!stays || !state.model().equals(storedUnder)) {
       // It drops the messages of an earlier Dispatch. With no entities, none is stored otherwise.
       String former = (known == null ? state.model() : storedUnder).address();
-      dispatched = workers.run(new Dispatch(context(epoch, state), former));
+      dispatched = workers.run(new Dispatch(context(epoch, state), former, recovery == null));
       totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);

@@ -24,7 +24,10 @@ public final class Fitting {
   static SampleBySource survey(Workers workers, Tally counts) {
     List<Sample> pooled = survey(workers, Sources.ONE, counts).samples();
     Sources sources = pooled.get(0).sources();
-    SampleBySource sample = sources.count() == 1 ? new SampleBySource(sources, pooled) : survey(workers, sources, new Tally());
+    SampleBySource sample =
+        sources.count() == 1
+            ? new SampleBySource(sources, pooled)
+            : survey(workers, sources, new Tally());
     List<Sample> thin = sample.samples().stream().filter(Sample::isThin).toList();
     if (!thin.isEmpty()) {
       WordCounts words = CountWords.runOn(workers);
@@ -42,7 +45,9 @@ public final class Fitting {
   }
 
   public static Model fit(SampleBySource sample) {
-    return Model.fit(sample, Fitting::partition);
+    return Model.fit(sample, Fitting::partition)
+        .with(
+            CountBearers.sharedIn(sample.samples().stream().flatMap(own -> own.drawn().stream())));
   }
 
   public static Model fit(Sample sample) {

@@ -23,7 +23,7 @@ final class Unsealing {
   private static final Table MARKED = new Table(15, "unsealing", Table.Kind.PACKED);
 
   /** For one entity at a time, since its home is sent each of them. */
-  private static final int MAX_MENTIONS = 1 << 16;
+  private static final int MAX_MENTIONS = 1 << 14;
 
   /** Slips of the pen contradict fewer than one in so many mentions, and fewer than so many. */
   private static final int SLIPS = 8;

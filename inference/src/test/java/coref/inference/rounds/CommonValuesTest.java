@@ -8,6 +8,9 @@ import coref.inference.batch.Resolver;
 import coref.inference.rows.Resolution.Phase;
 import coref.model.Mention;
 import coref.model.Model;
+import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.Sources;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +20,6 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Values that turn common after the fit. */
@@ -29,8 +31,7 @@ final class CommonValuesTest {
   private final Resolver resolver =
       new Resolver(3, 2, Settings.STANDARD.withSliceMentions(1000), null);
 
-  @BeforeEach
-  void settleOnABase() {
+  private void settleOnABase() {
     resolver.resolve(send(people.mentions("base", 10_500, 4000)));
   }
 
@@ -41,6 +42,7 @@ final class CommonValuesTest {
 
   @Test
   void placeholdersThatTrickleInStopCountingAndWhatTheyFusedComesApart() {
+    settleOnABase();
     List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));
     List<Mention> named = some(200, i -> withPlaceholderName("p" + i));
     resolver.resolve(send(numbered.subList(0, 15)));
@@ -58,13 +60,23 @@ final class CommonValuesTest {
   }
 
   @Test
+  void aFitFindsThePlaceholderIdentifiersInItsSample() {
+    Sample sample = new Sample(1);
+    some(300, i -> withPlaceholderNumber("n" + i)).forEach(sample::offer);
+    Model model = Fitting.fit(new SampleBySource(Sources.ONE, List.of(sample)));
+    assertThat(model.commonValues().size()).isOne();
+  }
+
+  @Test
   void aGiantKeepsItsOwnNameAndIdentifier() {
+    settleOnABase();
     resolver.resolve(send(some(3000, i -> people.mention("g" + i, 77_777, 0))));
     assertThat(resolver.model().commonValues().size()).isZero();
   }
 
   @Test
   void aPlaceholderThatComesWhileTheCorpusIsRescoredIsKnownToTheNewModel() {
+    settleOnABase();
     resolver.advance(source(List.of()), true);
     assertThat(resolver.resolution().refit().phase()).isEqualTo(Phase.RESCORING);
     List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));

@@ -37,7 +37,7 @@ final class WordCountsTest {
     for (int shards : new int[] {1, 7}) {
       try (LocalWorkers workers = new LocalWorkers(shards, 2)) {
         workers.run(new Read(People.source(corpus), Integer.MAX_VALUE, null));
-        workers.run(new Admit(0, Long.MAX_VALUE));
+        workers.run(new Admit(0));
         sample.setWords(CountWords.runOn(workers));
       }
       Model counted = Fitting.fit(sample);

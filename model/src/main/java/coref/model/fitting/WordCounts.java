@@ -45,7 +45,7 @@ public final class WordCounts {
    */
   public static final class Counter {
     /** A share of the mentions that has more words than this counts the first that it meets. */
-    private static final int MAX_WORDS = 1 << 21;
+    private static final int MAX_WORDS = 1 << 20;
 
     private static final int NAME_BITS = 32;
     private static final long NAMES = (1L << NAME_BITS) - 1;
