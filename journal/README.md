@@ -59,6 +59,7 @@ and some throwaway prototypes from before this repository.
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules
+- [When every copy of a ledger is lost](lost-ledgers.md)
 - [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)
 - [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)

@@ -39,11 +39,12 @@ export async function operations({ epoch }) {
 }
 
 /** What an operator should know first. docs/runbook.md says what to do about each. */
-function findings({ snapshot, epochs, nodes, storage, distributor }) {
+function findings({ snapshot, epochs, lost, nodes, storage, distributor }) {
   const found = [];
   const note = (applies, tone, words) => applies && found.push([tone, words]);
+  note(lost.advice, "danger", lost.advice);
   note(
-    epochs.failing,
+    epochs.failing && !lost.needs_salvage,
     "danger",
     `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
   );

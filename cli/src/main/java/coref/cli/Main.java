@@ -33,6 +33,7 @@ public final class Main {
           QuarantineCommand.class,
           ExportCommand.class,
           RestoreCommand.class,
+          SalvageCommand.class,
           TokenCommand.class,
           BenchCommand.class,
           CommandLine.HelpCommand.class);

@@ -17,6 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "status", description = "The newest snapshot, the backlog and the nodes.")
 final class StatusCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final int MAX_LEDGERS_SHOWN = 20;
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -81,6 +82,7 @@ final class StatusCommand implements Callable<Integer> {
                   storage.path("voters").size(),
                   storage.path("zookeeper_leader").asText("nowhere")));
     }
+    printLost(status.path("lost"), out);
     JsonNode distributor = status.path("distributor");
     if (!distributor.isMissingNode()) {
       row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
@@ -88,6 +90,25 @@ final class StatusCommand implements Callable<Integer> {
     if (status.has("nodes")) {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
       status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));
+    }
+  }
+
+  private static void printLost(JsonNode lost, PrintWriter out) {
+    if (lost.hasNonNull("advice")) {
+      row(out, "LOST", lost.path("advice").asText());
+    }
+    for (JsonNode ledger : lost.path("ledgers").valueStream().limit(MAX_LEDGERS_SHOWN).toList()) {
+      String what =
+          ledger.hasNonNull("mentions")
+              ? ledger.path("mentions") + " mentions"
+              : ledger.hasNonNull("shard") ? "shard " + ledger.path("shard") : "the model";
+      row(
+          out,
+          "",
+          "%s %s: %s".formatted(ledger.path("kind").asText(), ledger.path("id").asText(), what));
+    }
+    if (lost.hasNonNull("last_salvage")) {
+      row(out, "salvaged", SalvageCommand.describe(lost.path("last_salvage")));
     }
   }
 

@@ -45,6 +45,22 @@ public interface EpochPointer {
    */
   void record(Attempts attempts) throws IOException, DeposedException;
 
+  /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
+  Damage damage() throws IOException;
+
+  /**
+   * Replaces the record of damage.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(Damage damage) throws IOException, DeposedException;
+
+  /** What an operator last agreed to give up. It may lag. */
+  Damage.Consent consent() throws IOException;
+
+  /** Replaces that. Any node may. */
+  void consent(Damage.Consent consent) throws IOException;
+
   /** Asks for a refit, durably. Any node may. */
   void requestRefit() throws IOException;
 

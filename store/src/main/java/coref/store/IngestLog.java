@@ -26,6 +26,12 @@ public interface IngestLog {
   /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
   void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
 
+  /** The same, but it passes over the entries that no running node has. */
+  default void readSurvivors(long stream, long first, long end, Consumer<Batch> consumer)
+      throws IOException {
+    read(stream, first, end, consumer);
+  }
+
   /** May drop entries of this cut, whose mentions are in a published snapshot. */
   void trim(Cut published) throws IOException;
 }

@@ -7,6 +7,7 @@ import coref.inference.rows.Resolution;
 import coref.inference.stage.Sharding;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.store.epoch.StoredModels;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -98,6 +99,13 @@ public record Manifest(
   /** Each shard's stack. It may wait for the storage: see {@link Stacks}. */
   public List<List<Segment>> segments() {
     return stacks.segments();
+  }
+
+  /** The blobs of its segments and models. It may wait for the storage, as {@link #segments}. */
+  public LongStream blobs() {
+    return LongStream.concat(
+        segments().stream().flatMap(List::stream).mapToLong(Segment::blob),
+        resolution.modelAddresses().stream().mapToLong(StoredModels::blobOf));
   }
 
   /** Compact, and with a checksum: see docs/storage-format.md. */

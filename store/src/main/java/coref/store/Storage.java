@@ -1,12 +1,37 @@
 package coref.store;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
 /** All that is durable: on BookKeeper and ZooKeeper in a cluster, in one folder otherwise. */
 public interface Storage extends AutoCloseable {
+  /**
+   * A blob, or a stream of the log, of which some part has no copy that can be read.
+   *
+   * @param downNodes the nodes that are down, and may have one
+   */
+  record Unreadable(long id, boolean isStream, List<String> downNodes) {}
+
   IngestLog log();
 
   Blobs blobs();
 
   EpochPointer pointer();
+
+  /** Whether it is worth calling {@link #findUnreadable}. This is cheap. */
+  default boolean suspectsDamage() throws IOException {
+    return false;
+  }
+
+  /**
+   * Those of the blobs, and of the streams between the two cuts, that are found unreadable. It need
+   * not notice one before somebody has failed to read it. Only one thread may call it.
+   */
+  default List<Unreadable> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
+      throws IOException {
+    return List.of();
+  }
 
   @Override
   void close();

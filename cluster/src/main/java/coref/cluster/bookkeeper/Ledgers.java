@@ -64,7 +64,7 @@ public final class Ledgers implements AutoCloseable {
   private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
   private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final int READ_AT_ONCE = 8;
+  static final int READ_AT_ONCE = 8;
 
   /** A request to ZooKeeper outlasts the loss of its leader. */
   private static final Duration ELECTION = Duration.ofSeconds(9);
@@ -96,7 +96,8 @@ public final class Ledgers implements AutoCloseable {
                     BOOKIES + "/readonly",
                     "/coref",
                     Streams.ROOT,
-                    LedgerCensus.REFILLING)) {
+                    LedgerCensus.REFILLING,
+                    UnreadableLedgers.REPORTS)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
             createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
@@ -162,26 +163,39 @@ public final class Ledgers implements AutoCloseable {
   /** Opens a ledger that the caller knows to be there, though this session's voter may lag. */
   public ReadHandle open(long id) throws IOException {
     LedgerFolders.sync(zooKeeper);
-    return await(
-        client
-            .newOpenLedgerOp()
-            .withLedgerId(id)
-            .withRecovery(false)
-            .withDigestType(DigestType.CRC32C)
-            .withPassword(NO_PASSWORD)
-            .execute());
+    try {
+      return await(
+          client
+              .newOpenLedgerOp()
+              .withLedgerId(id)
+              .withRecovery(false)
+              .withDigestType(DigestType.CRC32C)
+              .withPassword(NO_PASSWORD)
+              .execute());
+    } catch (IOException e) {
+      UnreadableLedgers.report(zooKeeper, id, 0);
+      throw e;
+    }
   }
 
   /** Reads entries that are known to be written, each from any bookie that has it intact. */
-  public static void read(ReadHandle ledger, long first, long end, EntryConsumer consumer)
+  public void read(ReadHandle ledger, long first, long end, EntryConsumer consumer)
       throws IOException {
     for (long from = first; from < end; from += READ_AT_ONCE) {
-      long last = Math.min(from + READ_AT_ONCE, end) - 1;
-      try (LedgerEntries entries = await(ledger.readUnconfirmedAsync(from, last))) {
+      try (LedgerEntries entries = readOrReport(ledger, from, Math.min(from + READ_AT_ONCE, end))) {
         for (LedgerEntry entry : entries) {
           consumer.accept(entry.getEntryBytes());
         }
       }
+    }
+  }
+
+  private LedgerEntries readOrReport(ReadHandle ledger, long first, long end) throws IOException {
+    try {
+      return await(ledger.readUnconfirmedAsync(first, end - 1));
+    } catch (IOException e) {
+      UnreadableLedgers.report(zooKeeper, ledger.getId(), first);
+      throw e;
     }
   }
 

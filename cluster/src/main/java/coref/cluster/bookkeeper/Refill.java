@@ -161,6 +161,7 @@ final class Refill {
         unreliable.add(peer);
       }
     }
+    UnreadableLedgers.report(ledgers.zooKeeper(), ledger, entry);
     throw new IOException("none of %s gave entry %d of %d intact".formatted(peers, entry, ledger));
   }
 }

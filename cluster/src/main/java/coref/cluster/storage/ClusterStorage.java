@@ -2,6 +2,7 @@ package coref.cluster.storage;
 
 import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.UnreadableLedgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Secret;
@@ -9,6 +10,7 @@ import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.store.Blobs;
+import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.IngestLog;
 import coref.store.Storage;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.apache.curator.framework.CuratorFramework;
@@ -30,6 +33,7 @@ public final class ClusterStorage implements Storage {
   private final LedgerLog log;
   private final Shortfall shortfall = new Shortfall();
   private final Optional<String> leaderZnode;
+  private UnreadableLedgers unreadable;
 
   private ClusterStorage(
       NodeConfig node,
@@ -82,6 +86,20 @@ public final class ClusterStorage implements Storage {
     return new ZooKeeperPointer(curator, latest, leaderZnode);
   }
 
+  @Override
+  public boolean suspectsDamage() throws IOException {
+    return new UnreadableLedgers(ledgers.get()).anyReported();
+  }
+
+  @Override
+  public List<Unreadable> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
+      throws IOException {
+    if (unreadable == null) {
+      unreadable = new UnreadableLedgers(ledgers.get());
+    }
+    return unreadable.find(blobs, published, cut);
+  }
+
   /** May read every ledger's metadata, and asks every voter: not for a hot path. */
   public StorageHealth health() throws IOException {
     LedgerCensus census = new LedgerCensus(ledgers.get());
@@ -110,8 +128,12 @@ public final class ClusterStorage implements Storage {
             .map(Address::toString)
             .sorted()
             .toList(),
-        shortfall.count(census, up),
+        shortfall.count(census, up) + lostOnRunningNodes(),
         census.refilling(up).stream().map(Address::toString).sorted().toList());
+  }
+
+  private long lostOnRunningNodes() throws IOException {
+    return pointer().damage().ledgers().stream().filter(it -> it.downNodes().isEmpty()).count();
   }
 
   /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */

@@ -139,7 +139,7 @@ final class LedgerBlobs implements Blobs {
         throw new IOException("Blob %d is not complete".formatted(id));
       }
       try (OutputStream out = Files.newOutputStream(file)) {
-        Ledgers.read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
+        ledgers.get().read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
       }
     } finally {
       var unused = ledger.closeAsync();

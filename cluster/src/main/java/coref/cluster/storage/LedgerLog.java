@@ -1,9 +1,9 @@
 package coref.cluster.storage;
 
 import com.github.luben.zstd.Zstd;
-import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.bookkeeper.Streams;
 import coref.cluster.bookkeeper.Streams.Stream;
+import coref.cluster.bookkeeper.UnreadableLedgers;
 import coref.cluster.node.Absences;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -73,11 +73,18 @@ final class LedgerLog implements IngestLog {
     if (first < end) {
       ReadHandle ledger = ledgers.get().open(stream);
       try {
-        Ledgers.read(ledger, first, end, entry -> consumer.accept(decode(entry)));
+        ledgers.get().read(ledger, first, end, entry -> consumer.accept(decode(entry)));
       } finally {
         var unused = ledger.closeAsync();
       }
     }
+  }
+
+  @Override
+  public void readSurvivors(long stream, long first, long end, Consumer<Batch> consumer)
+      throws IOException {
+    new UnreadableLedgers(ledgers.get())
+        .readSurvivors(stream, first, end, entry -> consumer.accept(decode(entry)));
   }
 
   /** Drops whole streams. Later cuts leave them out: a stream's id is never used again. */

@@ -14,6 +14,8 @@ record Pointer(long epoch, long oldest, boolean moving) {
   static final String OUTLINES = "/coref/outlines";
   static final String ATTEMPTS = "/coref/attempts";
   static final String RETRIES = "/coref/retries";
+  static final String DAMAGE = "/coref/damage";
+  static final String CONSENT = "/coref/consent";
   static final String REFITS = "/coref/refits";
 
   /** Its version is the last ticket that was given out. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param voters the addresses of the nodes whose voters are level with that leader
  * @param trees what the voters hold, or null before their first few transactions
  * @param bookies those whose bookies answer and take new entries
- * @param shortOfCopies how many ledgers have a copy on a bookie that is down
+ * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost
  * @param refilling those whose bookies have started, and may still lack entries
  */
 public record StorageHealth(

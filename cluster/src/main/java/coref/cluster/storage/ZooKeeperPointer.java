@@ -2,6 +2,7 @@ package coref.cluster.storage;
 
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Attempts;
+import coref.store.Damage;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
@@ -115,23 +116,50 @@ final class ZooKeeperPointer implements EpochPointer {
 
   @Override
   public Attempts attempts() throws IOException {
-    return ZooKeepers.call(
-        () -> {
-          try {
-            return Attempts.fromBytes(curator.getData().forPath(Pointer.ATTEMPTS));
-          } catch (KeeperException.NoNodeException e) {
-            return Attempts.NONE;
-          }
-        });
+    return read(Pointer.ATTEMPTS).map(Attempts::fromBytes).orElse(Attempts.NONE);
   }
 
   @Override
   public void record(Attempts attempts) throws IOException, DeposedException {
-    boolean exists = ZooKeepers.call(() -> curator.checkExists().forPath(Pointer.ATTEMPTS)) != null;
-    commitAsLeader(
-        exists
-            ? Op.setData(Pointer.ATTEMPTS, attempts.toBytes(), -1)
-            : LatestEpoch.create(Pointer.ATTEMPTS, attempts.toBytes()));
+    writeAsLeader(Pointer.ATTEMPTS, attempts.toBytes());
+  }
+
+  @Override
+  public Damage damage() throws IOException {
+    Optional<byte[]> stored = read(Pointer.DAMAGE);
+    return stored.isEmpty() ? Damage.NONE : Damage.fromBytes(stored.get());
+  }
+
+  @Override
+  public void record(Damage damage) throws IOException, DeposedException {
+    writeAsLeader(Pointer.DAMAGE, damage.toBytes());
+  }
+
+  @Override
+  public Damage.Consent consent() throws IOException {
+    Optional<byte[]> stored = read(Pointer.CONSENT);
+    return stored.isEmpty() ? Damage.Consent.NONE : Damage.Consent.fromBytes(stored.get());
+  }
+
+  @Override
+  public void consent(Damage.Consent consent) throws IOException {
+    ZooKeepers.call(() -> curator.create().orSetData().forPath(Pointer.CONSENT, consent.toBytes()));
+  }
+
+  private Optional<byte[]> read(String znode) throws IOException {
+    return ZooKeepers.call(
+        () -> {
+          try {
+            return Optional.of(curator.getData().forPath(znode));
+          } catch (KeeperException.NoNodeException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  private void writeAsLeader(String znode, byte[] bytes) throws IOException, DeposedException {
+    boolean exists = ZooKeepers.call(() -> curator.checkExists().forPath(znode)) != null;
+    commitAsLeader(exists ? Op.setData(znode, bytes, -1) : LatestEpoch.create(znode, bytes));
   }
 
   @Override

@@ -10,16 +10,19 @@ import coref.cluster.bookkeeper.Ledgers;
 import coref.cluster.node.Address;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
+import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.Ensembles;
 import coref.cluster.patches.bookkeeper.PromptRegistration;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Blobs;
+import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import coref.store.Storage;
+import coref.store.Storage.Unreadable;
 import coref.store.StorageContract;
 import java.io.IOException;
 import java.net.Socket;
@@ -28,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -178,6 +182,36 @@ class ClusterStorageTest extends StorageContract {
 
     blobs.delete(blob);
     Rig.await("the file to go", () -> !Files.exists(file));
+  }
+
+  @Test
+  void aBlobIsUnreadableOnlyWhileNoBookieHasItIntact() throws Exception {
+    ClusterStorage storage = rig.storage(1);
+    Path original = Files.write(dir.resolve("text"), "all three copies".getBytes(US_ASCII));
+    long read = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    long unread = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    long whole = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    List<Path> folders = rig.cluster.nodes().stream().map(BlobFiles::folder).toList();
+    for (long blob : List.of(read, unread)) {
+      Files.delete(folders.get(0).resolve(Long.toString(blob)));
+      Files.writeString(folders.get(1).resolve(Long.toString(blob)), "all three broken");
+      Files.writeString(folders.get(2).resolve(Long.toString(blob)), "cut short");
+    }
+    Callable<List<Unreadable>> find =
+        () -> storage.findUnreadable(Set.of(read, unread, whole), Cut.EMPTY, Cut.EMPTY);
+
+    assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
+        .isInstanceOf(IOException.class);
+    Rig.await("the report", storage::suspectsDamage);
+    assertThat(Rig.retry(find))
+        .containsExactlyInAnyOrder(
+            new Unreadable(read, false, List.of()), new Unreadable(unread, false, List.of()));
+
+    Files.copy(original, folders.get(0).resolve(Long.toString(read)));
+    Rig.await(
+        "one to be left",
+        () -> find.call().equals(List.of(new Unreadable(unread, false, List.of()))));
+    storage.blobs().deleteAll(List.of(read, unread, whole));
   }
 
   @Test

@@ -26,10 +26,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -131,6 +133,44 @@ class StorageFaultsTest {
       assertThatThrownBy(survivor.log().appender().append(batch("refused"))::get)
           .isInstanceOf(ExecutionException.class);
       assertAllThere(survivor);
+    }
+  }
+
+  /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */
+  @Test
+  void aLogEntryThatNoBookieHasIsFoundAndTheOthersAreRead() throws Exception {
+    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+      rig.up(3);
+      ClusterStorage storage = rig.storage(0);
+      IngestLog.Appender appender = storage.log().appender();
+      Rig.retry(() -> appender.append(batch("kept")).get());
+      Path oldCopy = copyWhilePaused(rig, 0);
+      Rig.retry(() -> appender.append(batch("lost")).get());
+      Cut cut = Rig.retry(() -> storage.log().cut(Cut.EMPTY));
+
+      rig.kill(0, 1, 2);
+      for (NodeConfig node : rig.cluster.nodes()) {
+        DurableFiles.deleteTree(node.path("bookie"));
+      }
+      Files.move(oldCopy.resolve("bookie"), rig.node(0).path("bookie"));
+      rig.start(0, 1, 2);
+      Rig.await(
+          "the bookies to report it",
+          () ->
+              storage.findUnreadable(Set.of(), Cut.EMPTY, cut).stream()
+                  .anyMatch(it -> it.isStream() && it.downNodes().isEmpty()));
+
+      Set<String> ids = new HashSet<>();
+      for (var stream : cut.streams().entrySet()) {
+        storage
+            .log()
+            .readSurvivors(
+                stream.getKey(),
+                0,
+                stream.getValue().entries(),
+                batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
+      }
+      assertThat(ids).containsExactly("kept");
     }
   }
 

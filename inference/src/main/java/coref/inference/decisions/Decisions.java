@@ -72,4 +72,11 @@ public final class Decisions {
     clerk.finish();
     return highest;
   }
+
+  /** Deletes the verdicts on mentions that were lost. The notes are parts of a list of losses. */
+  public static Tally dropOrphans(Workers workers) {
+    workers.run(new DropOrphanVerdicts.AskForMentions());
+    workers.run(new DropOrphanVerdicts.ReportMissing());
+    return workers.run(new DropOrphanVerdicts.Delete());
+  }
 }

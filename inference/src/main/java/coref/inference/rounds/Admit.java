@@ -49,8 +49,7 @@ record Admit(int generation) implements Stage {
   }
 
   /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
-  private static void admitAll(
-      long key, List<byte[]> bodies, Shard shard, Lookup lookup, Tally tally) {
+  static void admitAll(long key, List<byte[]> bodies, Shard shard, Lookup lookup, Tally tally) {
     if (bodies.size() == 1
         || bodies.stream().allMatch(body -> Arrays.equals(body, bodies.get(0)))) {
       admit(key, bodies.get(0), shard, lookup, tally);

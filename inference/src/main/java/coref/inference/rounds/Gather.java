@@ -52,7 +52,11 @@ record Gather(Context context, Slice review) implements Stage {
     shard.scan(
         Tables.RESTLESS,
         (entity, row) -> {
-          restless.put(entity, new LongOpenHashSet(new ByteReader(row).longs())::contains);
+          restless.put(
+              entity,
+              row.length == 0
+                  ? Owner.ALL_KEYS
+                  : new LongOpenHashSet(new ByteReader(row).longs())::contains);
           return true;
         });
     if (!restless.isEmpty()) {

@@ -28,7 +28,10 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
   /** Handle to {@link Change}, for each mention that this epoch added, revised or reassigned. */
   public static final Table CHANGES = new Table(4, "changes", Kind.SCRATCH);
 
-  /** Entity id to the keys by which it has candidates that no round has scored yet. */
+  /**
+   * Entity id to the keys by which it has candidates that no round has scored yet. An empty row
+   * stands for all of its keys.
+   */
   public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
 
   /** Entity id to its keys, for each new entity that the key index does not list yet. */

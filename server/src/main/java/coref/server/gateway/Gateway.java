@@ -52,6 +52,7 @@ public final class Gateway implements AutoCloseable {
     Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
     Operations operations = new Operations(deployment, epochs, ingest, metrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest);
+    SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
     Pages pages = new Pages();
     routes =
         List.of(
@@ -90,6 +91,9 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/restore", ADMIN, restores::submit),
             Route.delete("/v1/restore", ADMIN, restores::abort),
             Route.post("/v1/restore/{kind}", ADMIN, restores::upload),
+            Route.get("/v1/salvage", READ, salvage::status),
+            Route.post("/v1/salvage", ADMIN, salvage::salvage),
+            Route.get("/v1/salvage/list", ADMIN, salvage::list),
             Route.get("/healthz", null, operations::health),
             Route.get("/readyz", null, operations::readiness),
             Route.get("/metrics", null, operations::metrics),

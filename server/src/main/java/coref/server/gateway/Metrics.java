@@ -2,6 +2,7 @@ package coref.server.gateway;
 
 import coref.inference.rows.Resolution;
 import coref.store.Attempts;
+import coref.store.Damage;
 import coref.store.Manifest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -55,6 +56,7 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
+  private volatile Damage damage = Damage.NONE;
   private volatile Attempts attempts = Attempts.NONE;
 
   void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
@@ -87,6 +89,17 @@ final class Metrics {
               gauge.call(now.failures(), now.failing() ? now.cause() : "");
             })
         .register(registry);
+    GaugeWithCallback.builder()
+        .name("coref_lost_ledgers")
+        .help("Ledgers that are needed, and of which no copy can be read")
+        .labelNames("kind")
+        .callback(
+            gauge -> {
+              for (Damage.Kind kind : Damage.Kind.values()) {
+                gauge.call(damage.ifCurrentAt(snapshot.get()).count(kind), kind.label());
+              }
+            })
+        .register(registry);
     gauge("epoch_seconds", "How long it took", () -> snapshot.get().report().millis() / 1e3);
     gauge(
         "published_timestamp_seconds",
@@ -114,7 +127,8 @@ final class Metrics {
         .register(registry);
   }
 
-  void saw(Attempts latest) {
+  void saw(Attempts latest, Damage found) {
+    damage = found;
     attempts = latest;
   }
 

@@ -93,9 +93,13 @@ final class Operations {
   /** The other metrics are served even if the storage is out of reach. */
   CompletableFuture<Reply> metrics(Request request) {
     return blocking
-        .call(() -> deployment.storage().pointer().attempts())
+        .call(
+            () -> {
+              EpochPointer pointer = deployment.storage().pointer();
+              metrics.saw(pointer.attempts(), pointer.damage());
+              return null;
+            })
         .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
-        .thenAccept(metrics::saw)
         .handle((done, failure) -> metrics.scrape());
   }
 
@@ -105,12 +109,14 @@ final class Operations {
 
   private Reply status(Manifest snapshot, Map<String, Object> description) throws IOException {
     EpochHealth health = epochHealth(snapshot);
+    var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
     return Reply.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
           Snapshots.writeFigures(snapshot, json);
           json.writeEndObject();
           json.writeObjectField("epochs", health);
+          json.writeObjectField("lost", lost);
           json.writeNumberField("waiting", ingest.waiting(snapshot));
           json.writeStringField("format", snapshot.provenance().format().label());
           json.writeBooleanField("upgrading", snapshot.needsUpgrade());

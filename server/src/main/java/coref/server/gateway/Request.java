@@ -29,6 +29,14 @@ record Request(
     }
   }
 
+  boolean flag(String name) {
+    String text = parameters.getOrDefault(name, "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new BadInputException("\"%s\" is \"%s\"; expected true or false".formatted(name, text));
+    }
+    return text.equals("true");
+  }
+
   /** How many items to give. Asking for more than the most is no error. */
   int limit(int otherwise, int most) {
     int limit = integer("limit", otherwise);

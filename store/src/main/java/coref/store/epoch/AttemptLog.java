@@ -65,6 +65,13 @@ final class AttemptLog {
     store(attempts.failed(cause, error, System.currentTimeMillis()));
   }
 
+  /** No attempt is made, for this reason. It counts as one failure, however long it lasts. */
+  void blocked(String cause, String reason) {
+    if (!reason.equals(attempts.error())) {
+      failed(cause, reason);
+    }
+  }
+
   /** There turned out to be nothing to do, so nothing is failing. */
   void idle() throws IOException, DeposedException {
     Attempts none = Attempts.of(attempts.epoch());

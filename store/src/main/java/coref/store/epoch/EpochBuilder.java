@@ -90,6 +90,10 @@ final class EpochBuilder {
   }
 
   /** Rebuilds with the same workers and settings. */
+  Salvager salvager() {
+    return new Salvager(site, factory, search, rebuilder());
+  }
+
   Rebuilder rebuilder() {
     return new Rebuilder(site, factory, search);
   }

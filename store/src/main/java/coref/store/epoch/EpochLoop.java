@@ -3,6 +3,7 @@ package coref.store.epoch;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.Cut;
+import coref.store.Damage;
 import coref.store.EpochPointer.DeposedException;
 import coref.store.Manifest;
 import coref.store.Storage;
@@ -109,11 +110,13 @@ public final class EpochLoop implements AutoCloseable {
     synchronized (this) {
       runner = Thread.currentThread();
     }
-    try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime)) {
+    try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime);
+        DamageMonitor monitor = new DamageMonitor(storage)) {
       collector.start();
+      monitor.start();
       while (!closed) {
         try {
-          boolean published = advance(collector);
+          boolean published = advance(collector, monitor);
           status = Status.IDLE;
           if (!published) {
             awaitWakeUp();
@@ -137,7 +140,7 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /** Publishes one epoch, unless there is nothing to do. */
-  private boolean advance(Collector collector)
+  private boolean advance(Collector collector, DamageMonitor monitor)
       throws IOException, DeposedException, InterruptedException {
     if (status.failuresInARow > 0) {
       discardAttempts(collector);
@@ -145,9 +148,17 @@ public final class EpochLoop implements AutoCloseable {
     Manifest published = storage.pointer().latest();
     collector.saw(published);
     attempts.follow(published.epoch() + 1);
+    Damage damage = monitor.saw(published);
+    if (!damage.irreplaceable().isEmpty() && !storage.pointer().consent().covers(damage)) {
+      attempts.blocked("LostLedgers", damage.advice());
+      return false;
+    }
     Cut cut = storage.log().cut(published.cut());
     boolean mentionsWait = !LogSource.between(published.cut(), cut).isEmpty();
-    Optional<Rebuilder.Job> rebuild = rebuilder.jobFor(published, mentionsWait);
+    Optional<Rebuilder.Job> rebuild =
+        damage.ledgers().isEmpty()
+            ? rebuilder.jobFor(published, mentionsWait)
+            : Optional.of(() -> builder.salvager().salvage(published, damage));
     long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
     boolean retry = retries.isDue(published.resolution().quarantine());
     if (rebuild.isEmpty()
@@ -161,6 +172,9 @@ public final class EpochLoop implements AutoCloseable {
     }
     attempts.running(null);
     Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
+    if (!base.cut().equals(published.cut())) {
+      cut = storage.log().cut(base.cut());
+    }
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
     boolean beginsLoad =
         bursts.beginsLoad(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());

@@ -90,7 +90,7 @@ public final class StoredModels implements Models {
     return bytes;
   }
 
-  static long blobOf(String address) {
+  public static long blobOf(String address) {
     return Long.parseLong(address.substring(0, address.indexOf(':')));
   }
 }

@@ -26,7 +26,7 @@ final class LocalBlobs implements Blobs {
       String[] parts = name.split("[-.]", -1);
       Listed blob = new Listed(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
       blobs.put(blob.id(), blob);
-      lastId.accumulateAndGet(blob.id(), Math::max);
+      reserve(blob.id());
     }
   }
 
@@ -67,6 +67,16 @@ final class LocalBlobs implements Blobs {
       Files.deleteIfExists(fileOf(blob));
       blobs.remove(id);
     }
+  }
+
+  boolean isMissing(long id) {
+    Listed blob = blobs.get(id);
+    return blob == null || Files.notExists(fileOf(blob));
+  }
+
+  /** Keeps the id of a blob whose file is lost from being given to another. */
+  void reserve(long id) {
+    lastId.accumulateAndGet(id, Math::max);
   }
 
   private Path fileOf(Listed blob) {

@@ -3,6 +3,7 @@ package coref.store.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.Attempts;
+import coref.store.Damage;
 import coref.store.EpochPointer;
 import coref.store.Manifest;
 import java.io.IOException;
@@ -19,6 +20,8 @@ final class LocalPointer implements EpochPointer {
   private volatile long refitRequests;
   private volatile Attempts attempts = Attempts.NONE;
   private volatile long retryRequests;
+  private volatile Damage damage = Damage.NONE;
+  private volatile Damage.Consent consent = Damage.Consent.NONE;
   private long tickets;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
@@ -115,6 +118,27 @@ final class LocalPointer implements EpochPointer {
   public void record(Attempts next) throws IOException {
     attempts = next;
     Files.write(attemptsFile(), next.toBytes());
+  }
+
+  @Override
+  public Damage damage() {
+    return damage;
+  }
+
+  /** It is found again after a restart, so it is kept only in memory. */
+  @Override
+  public void record(Damage found) {
+    damage = found;
+  }
+
+  @Override
+  public Damage.Consent consent() {
+    return consent;
+  }
+
+  @Override
+  public void consent(Damage.Consent given) {
+    consent = given;
   }
 
   @Override

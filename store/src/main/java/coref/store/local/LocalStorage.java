@@ -1,11 +1,14 @@
 package coref.store.local;
 
 import coref.store.Blobs;
+import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.IngestLog;
 import coref.store.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 
 /** Storage in the sub-folders log, blobs and epochs of a folder, for one process at a time. */
 public final class LocalStorage implements Storage {
@@ -22,6 +25,7 @@ public final class LocalStorage implements Storage {
     this.pointer =
         new LocalPointer(
             Durable.createFolder(folder.resolve("epochs")), shards, blobs.list().isEmpty());
+    pointer.latest().blobs().forEach(blobs::reserve);
     long firstUnused =
         pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
     this.log =
@@ -56,6 +60,20 @@ public final class LocalStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return pointer;
+  }
+
+  @Override
+  public boolean suspectsDamage() {
+    return pointer.latest().blobs().anyMatch(blobs::isMissing);
+  }
+
+  /** Only blobs whose files are gone. A damaged log is refused when it is opened. */
+  @Override
+  public List<Unreadable> findUnreadable(Set<Long> wanted, Cut published, Cut cut) {
+    return wanted.stream()
+        .filter(blobs::isMissing)
+        .map(blob -> new Unreadable(blob, false, List.of()))
+        .toList();
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class BlobFiles {
   public static final int ENTRY_BYTES = 256 << 10;
 
   /** Ledger, entry, last confirmed entry, length of the ledger, and CRC-32C. */
-  private static final int HEADER_BYTES = 4 * Long.BYTES + Integer.BYTES;
+  static final int HEADER_BYTES = 4 * Long.BYTES + Integer.BYTES;
 
   private static final long MOST_ENTRIES = 1 << 20;
   private static final String SUSPECT = ".suspect";

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,11 @@ public final class RawEntries {
   /** What a bookie wants before it stores an entry of the ledger. */
   public byte[] masterKey() throws GeneralSecurityException {
     return DigestManager.generateMasterKey(ledger.getPassword());
+  }
+
+  /** What its writer gave. */
+  public static byte[] payloadOf(byte[] stored) {
+    return Arrays.copyOfRange(stored, BlobFiles.HEADER_BYTES, stored.length);
   }
 
   public boolean isIntact(long entry, ByteBuf stored) {

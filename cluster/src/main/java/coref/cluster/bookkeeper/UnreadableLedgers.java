@@ -1,0 +1,230 @@
+package coref.cluster.bookkeeper;
+
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import coref.cluster.patches.bookkeeper.RawEntries;
+import coref.cluster.zookeeper.ZooKeepers;
+import coref.store.Cut;
+import coref.store.Storage.Unreadable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Finds the ledgers of which no copy can be read. Whoever fails to read an entry, a task, a server
+ * or a refilling bookie, reports that in a znode. The distributor checks each report by asking the
+ * entry's bookies itself, so a healthy cluster pays one listing of an empty folder.
+ */
+public final class UnreadableLedgers {
+  static final String REPORTS = "/coref/unreadable";
+
+  /** A failed read of this entry, or of one of the next {@link Ledgers#READ_AT_ONCE}. */
+  private record Report(long ledger, long entry) {
+    static Report parse(String name) {
+      String[] parts = name.split("-", -1);
+      return new Report(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+    }
+
+    String znode() {
+      return REPORTS + "/" + ledger + "-" + entry;
+    }
+  }
+
+  /** The entries from {@code first} up to, but not including, {@code end}. */
+  private record Range(long first, long end) {}
+
+  private final Ledgers ledgers;
+
+  /** The unreadable ledgers, when their bookies' other ledgers were last tried. */
+  private Set<Long> surveyed = Set.of();
+
+  public UnreadableLedgers(Ledgers ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  /** Does not wait, and may fail unnoticed: the next failed read reports it again. */
+  static void report(ZooKeeper zooKeeper, long ledger, long entry) {
+    String znode = new Report(ledger, entry).znode();
+    zooKeeper.exists(
+        znode,
+        false,
+        (code, path, context, stat) -> {
+          if (stat == null) {
+            zooKeeper.create(
+                znode, new byte[0], OPEN_ACL_UNSAFE, PERSISTENT, (a, b, c, d) -> {}, null);
+          }
+        },
+        null);
+  }
+
+  public boolean anyReported() throws IOException {
+    return !reports().isEmpty();
+  }
+
+  private List<Report> reports() throws IOException {
+    return ZooKeepers.call(() -> ledgers.zooKeeper().getChildren(REPORTS, false)).stream()
+        .map(Report::parse)
+        .toList();
+  }
+
+  /**
+   * Those of the blobs, and of the streams between the two cuts, that cannot be read. Fails if a
+   * bookie that is registered does not answer, since it is not yet known to be down.
+   */
+  public List<Unreadable> find(Set<Long> blobs, Cut published, Cut cut) throws IOException {
+    Map<Long, Range> needed = new HashMap<>();
+    blobs.forEach(blob -> needed.put(blob, new Range(0, Long.MAX_VALUE)));
+    cut.streams()
+        .forEach(
+            (stream, to) -> {
+              if (to.entries() > published.of(stream).entries()) {
+                needed.put(stream, new Range(published.of(stream).entries(), to.entries()));
+              }
+            });
+    Probe probe = new Probe(needed);
+    probe.check(reports());
+    if (!surveyed.containsAll(probe.found.keySet())) {
+      probe.survey();
+    }
+    surveyed = Set.copyOf(probe.found.keySet());
+    return List.copyOf(probe.found.values());
+  }
+
+  /** Reads the entries that some bookie has intact, and passes over the others. */
+  public void readSurvivors(long id, long first, long end, Ledgers.EntryConsumer consumer)
+      throws IOException {
+    LedgerFolders.sync(ledgers.zooKeeper());
+    Set<BookieId> up = new LedgerCensus(ledgers).bookiesUp();
+    for (LedgerMetadata ledger : new LedgerCensus(ledgers).describe(List.of(id))) {
+      for (long entry = first; entry < end; entry++) {
+        Optional<byte[]> stored = read(ledger, entry, up);
+        if (stored.isPresent()) {
+          consumer.accept(RawEntries.payloadOf(stored.get()));
+        }
+      }
+    }
+  }
+
+  private Optional<byte[]> read(LedgerMetadata ledger, long entry, Set<BookieId> up)
+      throws IOException {
+    RawEntries entries = new RawEntries(ledgers.client(), ledger);
+    IOException silence = null;
+    for (BookieId bookie : ledger.getEnsembleAt(entry)) {
+      try {
+        Optional<byte[]> stored =
+            up.contains(bookie) ? Ledgers.await(entries.read(bookie, entry)) : Optional.empty();
+        if (stored.isPresent()) {
+          return stored;
+        }
+      } catch (IOException e) {
+        silence = new IOException("The bookie %s does not answer".formatted(bookie), e);
+      }
+    }
+    if (silence != null) {
+      throw silence;
+    }
+    return Optional.empty();
+  }
+
+  /** One round of checks. */
+  private final class Probe {
+    private final Map<Long, Range> needed;
+    private final Set<BookieId> up;
+    private final Map<Long, Unreadable> found = new TreeMap<>();
+
+    /** Those that are down, or have been seen to lack an entry. */
+    private final Set<BookieId> failing = new HashSet<>();
+
+    Probe(Map<Long, Range> needed) throws IOException {
+      LedgerFolders.sync(ledgers.zooKeeper());
+      this.needed = needed;
+      this.up = new LedgerCensus(ledgers).bookiesUp();
+    }
+
+    /** A report on a ledger that is not needed stays while the ledger does, or it would return. */
+    void check(List<Report> reports) throws IOException {
+      Map<Long, LedgerMetadata> existing = new HashMap<>();
+      new LedgerCensus(ledgers)
+          .describe(reports.stream().map(Report::ledger).distinct().toList())
+          .forEach(ledger -> existing.put(ledger.getLedgerId(), ledger));
+      for (Report report : reports) {
+        long id = report.ledger;
+        boolean stands;
+        if (!needed.containsKey(id)) {
+          stands = existing.containsKey(id);
+        } else if (existing.containsKey(id)) {
+          stands = lacks(existing.get(id), report.entry, Ledgers.READ_AT_ONCE);
+        } else {
+          found.put(id, new Unreadable(id, LedgerIds.isStream(id), List.of()));
+          stands = true;
+        }
+        if (!stands) {
+          ledgers.zooKeeper().delete(report.znode(), -1, (code, path, context) -> {}, null);
+        }
+      }
+    }
+
+    /** A reader stops at its first failure, so most of what three bookies held is unreported. */
+    void survey() throws IOException {
+      List<Long> ids = new ArrayList<>(needed.keySet());
+      ids.removeAll(found.keySet());
+      for (LedgerMetadata ledger : new LedgerCensus(ledgers).describe(ids)) {
+        if (ledger.getAllEnsembles().values().stream().anyMatch(this::areFailing)) {
+          Range range = rangeOf(ledger);
+          for (long entry : Stream.of(range.first, range.end - 1).distinct().toList()) {
+            if (lacks(ledger, entry, 1)) {
+              report(ledgers.zooKeeper(), ledger.getLedgerId(), entry);
+              break;
+            }
+          }
+        }
+      }
+    }
+
+    private boolean areFailing(List<BookieId> ensemble) {
+      return ensemble.stream().allMatch(it -> failing.contains(it) || !up.contains(it));
+    }
+
+    private Range rangeOf(LedgerMetadata ledger) {
+      long id = ledger.getLedgerId();
+      return LedgerIds.isStream(id) ? needed.get(id) : new Range(0, ledger.getLastEntryId() + 1);
+    }
+
+    /** Whether one of so many needed entries, from about this one on, has no readable copy. */
+    private boolean lacks(LedgerMetadata ledger, long from, int entries) throws IOException {
+      long id = ledger.getLedgerId();
+      Range range = rangeOf(ledger);
+      long first = Math.max(from, range.first);
+      for (long entry = first; entry < Math.min(first + entries, range.end); entry++) {
+        if (read(ledger, entry, up).isEmpty()) {
+          List<BookieId> holders = ledger.getEnsembleAt(entry);
+          failing.addAll(holders);
+          Stream<String> down =
+              holders.stream()
+                  .filter(it -> !up.contains(it))
+                  .map(it -> LedgerCensus.nodeOf(it).toString());
+          List<String> earlier = found.containsKey(id) ? found.get(id).downNodes() : List.of();
+          found.put(
+              id,
+              new Unreadable(
+                  id,
+                  LedgerIds.isStream(id),
+                  Stream.concat(earlier.stream(), down).distinct().sorted().toList()));
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package coref.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.client.RestoreClient;
+import coref.store.ExportFile;
+import coref.store.Family;
+import coref.store.Manifest;
+import coref.store.Segment;
+import coref.store.local.LocalStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A service that starts with some of its blobs gone. */
+@Timeout(240)
+class SalvageTest {
+  private static final int PEOPLE = 100;
+
+  /** Enough for its members to be listed on pages. */
+  private static final int LARGE = 600;
+
+  @TempDir Path folder;
+  private Rig rig;
+  private Manifest first;
+  private Manifest newest;
+  private Map<String, String> before;
+
+  private static String mention(String id, int person, String more) {
+    String word = Integer.toString(person * 7919 + 500_000, 26);
+    StringBuilder name = new StringBuilder("Ana" + (char) ('a' + person % 26) + " ");
+    word.chars().forEach(c -> name.append((char) (c <= '9' ? c - '0' + 'q' : c)));
+    return "{\"id\":\"%s\",\"name\":\"%s\",\"attrs\":{\"email\":\"%s@example.org\",\"birth_date\":\"%d-04-09\"},%s}\n"
+        .formatted(id, name, word, 1900 + person % 97, more);
+  }
+
+  private static String people(String prefix, int count, int each) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> mention(prefix + i, each == 0 ? 1000 : i / each, "\"type\":\"person\""))
+        .collect(joining());
+  }
+
+  /** The first people's mentions turn out to be of companies, in pairs. */
+  private static String revisions() {
+    return IntStream.range(0, 30)
+        .mapToObj(i -> mention("m" + i, 500 + i / 2, "\"type\":\"company\",\"revision\":1"))
+        .collect(joining());
+  }
+
+  private static String everything() {
+    return people("m", 3 * PEOPLE, 3)
+        + people("large", LARGE, 0)
+        + people("n", PEOPLE, 1)
+        + revisions();
+  }
+
+  @BeforeEach
+  void resolve() throws Exception {
+    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    rig.resolve(people("m", 3 * PEOPLE, 3) + people("large", LARGE, 0));
+    first = rig.files.pointer().latest();
+    rig.resolve(people("n", PEOPLE, 1) + revisions());
+    for (int i = 20; i < 32; i += 2) {
+      String decision = "{\"kind\":\"same\",\"mentions\":[\"n%d\",\"n%d\"]}";
+      rig.client().post("/v1/decisions", decision.formatted(i, i + 1));
+    }
+    rig.resolve(people("m", 1, 3));
+    newest = rig.files.pointer().latest();
+    before = assignment();
+    rig.close();
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void derivedDataIsMadeAgainUnattendedWithTheSameIds() throws Exception {
+    lose(1, segment -> segment.family() != Family.RECORD);
+    Rig.await(() -> rig.files.pointer().latest().epoch() > newest.epoch());
+
+    assertThat(assignment()).isEqualTo(before);
+    assertThat(rig.get("/v1/entities/" + before.get("large0")).json().path("size").asInt())
+        .isEqualTo(Collections.frequency(before.values(), before.get("large0")));
+    assertThat(lost().path("ledgers")).isEmpty();
+    assertThat(lost().path("last_salvage").isNull()).isTrue();
+    assertThatThrownBy(() -> rig.client().post("/v1/salvage", "")).hasMessageContaining("409");
+  }
+
+  @Test
+  void aLostRecordIsReportedAndEpochsWaitUntilItIsGivenUp() throws Exception {
+    lose(1, segment -> segment.family() == Family.RECORD);
+    Rig.await(
+        () -> rig.get("/v1/status").json().at("/epochs/cause").asText().equals("LostLedgers"));
+    assertThat(lost().path("ledgers").findValuesAsText("kind")).containsOnly("record");
+    assertThat(lost().path("ledgers").findValuesAsText("shard")).containsOnly("1");
+    assertThat(rig.get("/metrics").response().body())
+        .containsPattern("coref_lost_ledgers\\{kind=\"record\"} [1-9]");
+    assertThat(rig.files.pointer().latest().epoch()).isEqualTo(newest.epoch());
+
+    List<List<String>> list = salvage();
+
+    Map<String, String> after = assignment();
+    long gone = before.size() - after.size();
+    assertThat(gone).isBetween(before.size() / 4L, before.size() / 2L);
+    assertThat(lost().at("/last_salvage/mentions").asLong()).isEqualTo(gone);
+    assertThat(before).containsAllEntriesOf(after);
+    assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
+        .isEqualTo(gone);
+    assertThat(lines(list, "decision"))
+        .isNotEmpty()
+        .hasSize(lost().at("/last_salvage/decisions").asInt())
+        .noneMatch(line -> after.keySet().containsAll(line.subList(2, 4)));
+    assertItCanBeRestored();
+    assertThatSendingAgainMendsIt();
+  }
+
+  /** The entities' rows still say where each mention is, and the first bodies are of people. */
+  @Test
+  void olderRowsThatALostSegmentHadReplacedMixNoTypes() throws Exception {
+    loseAllSinceTheFirstEpoch();
+    lose(1, segment -> false);
+    List<List<String>> list = salvage();
+
+    assertThat(lines(list, "new-entity"))
+        .isNotEmpty()
+        .allMatch(line -> line.get(1).matches("m\\d\\d?"));
+    Map<String, String> after = assignment();
+    assertThat(after).containsEntry("m299", before.get("m299"));
+    assertThat(lines(list, "new-entity").map(line -> after.get(line.get(1))))
+        .as("the search has put them with the people that they were before their revision")
+        .anyMatch(entity -> Collections.frequency(after.values(), entity) > 1);
+    assertThatSendingAgainMendsIt();
+  }
+
+  @Test
+  void withTheEntitiesLostTooMentionsKeepTheirLastAssignment() throws Exception {
+    loseAllSinceTheFirstEpoch();
+    lose(1, segment -> segment.family() != Family.RECORD);
+    salvage();
+
+    Map<String, String> after = assignment();
+    IntStream.range(0, LARGE)
+        .forEach(i -> assertThat(after).containsEntry("large" + i, before.get("large0")));
+    assertItCanBeRestored();
+    assertThatSendingAgainMendsIt();
+  }
+
+  /** Publishes a snapshot in which shard 1 has the first epoch's record, beneath a lost segment. */
+  private void loseAllSinceTheFirstEpoch() throws Exception {
+    List<Segment> stack = new ArrayList<>(Segment.recordOf(first.segments().get(1)));
+    long[] keys = {newest.sharding().firstKey(1), newest.sharding().lastKey(1)};
+    stack.add(new Segment(Family.RECORD, 1_000_000, 100, 0, keys[0], keys[1]));
+    newest.segments().get(1).stream()
+        .filter(it -> it.family() != Family.RECORD)
+        .forEach(stack::add);
+    List<List<Segment>> stacks = new ArrayList<>(newest.segments());
+    stacks.set(1, stack);
+    newest =
+        new Manifest(
+            newest.epoch() + 1, 0, newest.cut(), newest.resolution(), stacks, newest.report());
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), Rig.SHARDS)) {
+      files.pointer().publish(newest);
+    }
+  }
+
+  /** Deletes those segments of the shard, and starts the service. */
+  private void lose(int shard, Predicate<Segment> which) throws IOException {
+    Path data = folder.resolve("data");
+    try (LocalStorage files = LocalStorage.open(data, Rig.SHARDS);
+        Stream<Path> copies = Files.list(data.resolve("segments"))) {
+      files
+          .blobs()
+          .deleteAll(
+              newest.segments().get(shard).stream().filter(which).map(Segment::blob).toList());
+      copies.forEach(copy -> copy.toFile().delete());
+    }
+    rig = new Rig(data, Limits.DEFAULT);
+  }
+
+  private JsonNode lost() throws Exception {
+    return rig.get("/v1/status").json().path("lost");
+  }
+
+  private List<List<String>> salvage() throws Exception {
+    Rig.await(() -> lost().path("needs_salvage").asBoolean());
+    rig.client().post("/v1/salvage", "");
+    Rig.await(() -> lost().at("/last_salvage/epoch").asLong() == newest.epoch() + 1);
+    assertThat(lost().path("ledgers")).isEmpty();
+    Path file = folder.resolve("list.gz");
+    rig.client().download("/v1/salvage/list", file);
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .map(it -> List.of(it.split("\t", -1)))
+          .toList();
+    }
+  }
+
+  private static Stream<List<String>> lines(List<List<String>> list, String kind) {
+    return list.stream().filter(line -> line.get(0).equals(kind));
+  }
+
+  /** Of an export that has been verified. */
+  private Map<String, String> assignment() throws Exception {
+    return Exported.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS).stream()
+        .map(line -> line.split("\t", -1))
+        .collect(toMap(fields -> fields[0], fields -> fields[1]));
+  }
+
+  private void assertItCanBeRestored() throws Exception {
+    Path export = Exported.from(rig.client(), folder).folder();
+    try (Rig other = new Rig(folder.resolve("other"), Limits.DEFAULT)) {
+      new RestoreClient(other.client(), line -> {})
+          .restore(List.of(export), Exported.verifier(folder), 0);
+    }
+  }
+
+  private void assertThatSendingAgainMendsIt() throws Exception {
+    rig.resolve(everything());
+    Map<String, String> after = assignment();
+    assertThat(after.keySet()).isEqualTo(before.keySet());
+    assertThat(rig.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
+        .isGreaterThanOrEqualTo(LARGE);
+    assertThat(rig.get("/v1/changes?from=0").status()).isEqualTo(200);
+  }
+}
