@@ -39,7 +39,7 @@ final class Term {
 
   private final NodeConfig node;
   private final Placer placer;
-  private final Driver driver;
+  private final SparkDriver driver;
   private final EpochLoop epochs;
   private final Notices notices;
   private long healthyAt = System.nanoTime();
@@ -50,11 +50,8 @@ final class Term {
       throws IOException {
     this.node = node;
     // First of all, so that the executors start while the rest is set up.
-    this.driver = Driver.usesShifts(node) ? standby.driver() : new SparkDriver(node);
+    this.driver = new SparkDriver(node);
     notices = new Notices(curator, leaderZnode);
-    if (Driver.usesShifts(node)) {
-      notices.post(DriverWatch.PATH, DriverWatch.notice(node.address(), leaderZnode));
-    }
     Membership members = standby.members();
     Storage storage = standby.storage().ledBy(leaderZnode);
     placer =
@@ -67,11 +64,6 @@ final class Term {
             node.lostAfter().dividedBy(2));
     placer.advance();
     driver.follow(placer::current);
-    if (storage.pointer().latest().epoch() > 0 && node.cores() == 1) {
-      // For a minute this JVM is cold and takes much of the core, and it has no first model to fit.
-      Niceness.DISTRIBUTOR_COMPILER.applyToCompiler();
-      driver.expectSlow(node.id());
-    }
     Site site = new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(
@@ -84,7 +76,7 @@ final class Term {
                 BURST_WINDOW,
                 Settings.STANDARD
                     .withFullMentions(node.backlogPerShard())
-                    .withTaskBytes(DistributorChildren.taskBytes(node))));
+                    .withTaskBytes(SparkDriver.taskBytes(node))));
   }
 
   private static Duration retention(NodeConfig node) {

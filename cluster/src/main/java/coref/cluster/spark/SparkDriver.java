@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The distributor's Spark application, with an executor on each node. A JVM has at most one. */
-public final class SparkDriver implements coref.cluster.distributor.Driver, AutoCloseable {
+public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SparkDriver.class);
 
   private static final Duration POLL = Duration.ofMillis(100);
@@ -110,8 +110,12 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
     }
   }
 
+  /** What one task may hold on a node like this. The rest of the heap is for copies and garbage. */
+  public static long taskBytes(NodeConfig node) {
+    return ((long) ExecutorJvm.heapMb(node) << 20) / 4 / node.cores();
+  }
+
   /** Says where the shards' files are. Call it before the first epoch. */
-  @Override
   public void follow(Supplier<Placement> placement) {
     this.placement = placement;
   }
@@ -199,25 +203,21 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
   }
 
   /** The nodes that have an executor. */
-  @Override
   public List<String> executors() {
     return executors.nodes();
   }
 
   /** The nodes whose shards run on their other holders for now. */
-  @Override
   public List<String> slow() {
     return slowNodes.nodes();
   }
 
   /** The name of the stage under way, or null. */
-  @Override
   public String stage() {
     return stage;
   }
 
   /** Why no epoch can run, for the operator; or null. */
-  @Override
   public String problem() {
     if (startProblem != null || !executors.nodes().isEmpty()) {
       return startProblem;
@@ -229,13 +229,11 @@ public final class SparkDriver implements coref.cluster.distributor.Driver, Auto
   }
 
   /** Whether the latest attempt at an epoch failed in a task that Spark tried on several nodes. */
-  @Override
   public boolean hasSharedFault() {
     return stageFailed;
   }
 
   /** Whether this application will run nothing more, so that a new one is needed. */
-  @Override
   public boolean isStopped() {
     boolean starting = starter.isAlive();
     if (!starting && (spark == null || spark.sc().isStopped())) {
