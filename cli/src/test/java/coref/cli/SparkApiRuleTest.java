@@ -34,7 +34,7 @@ final class SparkApiRuleTest {
   private static final String SPARK = "org.apache.spark.";
 
   private static final List<String> DOCUMENTED_JAVA_PACKAGES =
-      List.of(SPARK + "api.java", SPARK + "launcher");
+      List.of(SPARK + "api.java", SPARK + "api.plugin", SPARK + "launcher");
 
   private static final List<String> REFLECTION =
       List.of(
