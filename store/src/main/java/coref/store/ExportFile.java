@@ -17,7 +17,9 @@ public enum ExportFile {
   /** Each body that lost to another with the same id and revision. */
   CONFLICTS("ndjson"),
   /** Each revision that a higher one replaced. */
-  SUPERSEDED("ndjson");
+  SUPERSEDED("ndjson"),
+  /** The "id" of each mention in quarantine, and the "error" that put it there. */
+  QUARANTINE("ndjson");
 
   /** The kinds that every export has. They share one digest, and each later kind has its own. */
   public static final List<ExportFile> FIRST = List.of(MENTIONS, ASSIGNMENTS, DECISIONS);

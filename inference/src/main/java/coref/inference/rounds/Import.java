@@ -10,7 +10,7 @@ import coref.inference.stage.Workers;
 
 /**
  * Stores the bodies of an export, without resolving them. The mentions have to come before their
- * conflicts and superseded revisions. Each method may throw {@link OverflowException}.
+ * conflicts and superseded revisions.
  */
 public record Import(Workers workers, Settings settings) {
   public void mentions(Source source) {
@@ -29,7 +29,7 @@ public record Import(Workers workers, Settings settings) {
   }
 
   private void send(Source source) {
-    new Read(source, settings.taskBytes(), new CountBearers.Watch(null, null)).runOn(workers);
+    new Read(source, settings.taskBytes(), /* watch= */ null).runOn(workers);
   }
 
   /** Keeps bodies as what the export says that they are. {@link Admit} would rank them again. */

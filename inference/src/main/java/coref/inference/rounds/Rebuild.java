@@ -23,10 +23,21 @@ import java.util.function.Function;
  * next begins. So memory follows the size of a slice, and not that of the corpus.
  */
 public final class Rebuild {
+  /** A pass that is still too large then holds one huge entity, which no halving makes smaller. */
+  private static final int MAX_HALVINGS = 5;
+
   /** Runs stages on shards whose entities, pages and key index have been dropped. */
   public interface Passes {
     /** Runs the stages, and stores what they wrote for the passes that follow. */
-    <T> T run(Function<Pipeline, T> stages);
+    default <T> T run(Function<Pipeline, T> stages) {
+      return run(/* bounded= */ false, stages);
+    }
+
+    /**
+     * The same. If bounded, it throws {@link OverflowException} and stores nothing when a task
+     * needs more than {@link Settings#taskBytes}.
+     */
+    <T> T run(boolean bounded, Function<Pipeline, T> stages);
 
     /**
      * Ends a pass that has built entities in this generation's tables. Its mentions are listed as
@@ -122,12 +133,18 @@ public final class Rebuild {
     int slices = Math.toIntExact((resolution.mentions() + perSlice - 1) / perSlice);
     Tally total = new Tally();
     for (Slice slice = new Slice(0, slices); slice != null; slice = slice.next()) {
-      Resummarize next = new Resummarize(context, slice, new long[(int) shards]);
+      Resummarize next = new Resummarize(context, slice, new long[(int) shards], 0);
       while (next != null) {
         Resummarize step = next;
-        Tally tally = passes.run(workers -> build(workers, step, resolution));
-        tally.sums().forEach(total::add);
-        next = step.remainder(tally);
+        try {
+          Tally tally =
+              passes.run(
+                  step.halvings() < MAX_HALVINGS, workers -> build(workers, step, resolution));
+          tally.sums().forEach(total::add);
+          next = step.remainder(tally);
+        } catch (OverflowException e) {
+          next = step.halved();
+        }
       }
     }
     return total;

@@ -25,8 +25,9 @@ import java.util.Arrays;
  *
  * @param context of the generation that is being filled. The other has the assignments
  * @param from for each shard, the first handle to look at, or {@link Ids#NONE} if it has finished
+ * @param halvings how often a pass of this slice has needed too much memory
  */
-record Resummarize(Context context, Slice slice, long[] from) implements Stage {
+record Resummarize(Context context, Slice slice, long[] from, int halvings) implements Stage {
   static final String SUMMARIZED = "summarized";
 
   /** Slices differ in size by chance, and that alone should not cost another pass. */
@@ -44,7 +45,8 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
     Model model = context.model();
     Lookup lookup = new Lookup(shard, context.tables());
     Bundles bundles = new Bundles(context, shard, mail);
-    long maxMentions = (long) (SLACK * context.settings().sliceMentions());
+    long maxMentions = Math.max(1, (long) (SLACK * context.settings().sliceMentions()) >> halvings);
+    long maxBytes = Math.max(1, context.settings().textBytes() >> halvings);
     long first = slice.first(Long.MAX_VALUE);
     long last = slice.last(Long.MAX_VALUE);
     long[] mentions = {0};
@@ -61,7 +63,7 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
           if (body == null) {
             return true;
           }
-          if (mentions[0] >= maxMentions || bytes[0] >= context.settings().textBytes()) {
+          if (mentions[0] >= maxMentions || bytes[0] >= maxBytes) {
             next[0] = handle;
             return false;
           }
@@ -86,6 +88,11 @@ record Resummarize(Context context, Slice slice, long[] from) implements Stage {
     long[] next = tally.notes().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
     return Arrays.stream(next).allMatch(handle -> handle == Ids.NONE)
         ? null
-        : new Resummarize(context, slice, next);
+        : new Resummarize(context, slice, next, halvings);
+  }
+
+  /** The same stage, taking half as much. */
+  Resummarize halved() {
+    return new Resummarize(context, slice, from, halvings + 1);
   }
 }

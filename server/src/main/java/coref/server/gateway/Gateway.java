@@ -80,6 +80,8 @@ public final class Gateway implements AutoCloseable {
                 "/v1/snapshots/{epoch}/conflicts", READ, snapshots.lines(ExportFile.CONFLICTS)),
             Route.get(
                 "/v1/snapshots/{epoch}/superseded", ADMIN, snapshots.lines(ExportFile.SUPERSEDED)),
+            Route.get(
+                "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),

@@ -148,7 +148,8 @@ class ClientTest {
             "decisions-00000.ndjson",
             "redirects-00000.tsv",
             "conflicts-00000.ndjson",
-            "superseded-00000.ndjson");
+            "superseded-00000.ndjson",
+            "quarantine-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
     assertThatThrownBy(() -> new Exporter(rig.client(), out).write("latest", 0, 1))

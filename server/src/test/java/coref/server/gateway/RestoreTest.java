@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Restores the export of a service of three shards into one of five. */
 @Timeout(180)
 class RestoreTest {
+  private static final Set<ExportFile> FILLED =
+      EnumSet.complementOf(EnumSet.of(ExportFile.QUARANTINE));
+
   @TempDir static Path source;
   private static Exported whole;
   private static List<Path> slices;
@@ -93,7 +98,7 @@ class RestoreTest {
 
   private void assertRestored() throws Exception {
     Exported restored = Exported.from(rig.client(), folder);
-    for (ExportFile kind : ExportFile.values()) {
+    for (ExportFile kind : FILLED) {
       assertThat(restored.lines(kind)).as(kind.label()).isNotEmpty().isEqualTo(whole.lines(kind));
     }
   }
@@ -165,7 +170,7 @@ class RestoreTest {
   void aDamagedOrPartialExportIsRefusedBeforeAnythingIsSent() throws Exception {
     assertThatThrownBy(() -> client().restore(slices.subList(0, 1), verifier, 0))
         .hasMessageContaining("each of 2 slices");
-    for (ExportFile kind : ExportFile.values()) {
+    for (ExportFile kind : FILLED) {
       Path copy = copyOfWhole();
       Path file = new Export(copy).files(kind).get(0);
       List<String> lines = Files.readAllLines(file);
@@ -199,6 +204,21 @@ class RestoreTest {
     assertThat(api.latest().path("epoch").asLong()).isZero();
     client().restore(List.of(whole.folder()), verifier, 0);
     assertRestored();
+  }
+
+  @Test
+  void aMentionInQuarantineStaysThere() throws Exception {
+    Exported copy = new Exported(copyOfWhole());
+    Files.writeString(
+        copy.folder().resolve(ExportFile.QUARANTINE.fileName(0)),
+        "{\"id\":\"last\",\"error\":\"a bug\"}\n");
+    new Export(copy.folder()).seal(snapshot.toString().getBytes(UTF_8), 0, 1);
+
+    client().restore(List.of(copy.folder()), verifier, 0);
+
+    assertThat(Exported.from(rig.client(), folder).lines(ExportFile.QUARANTINE))
+        .isEqualTo(copy.lines(ExportFile.QUARANTINE));
+    assertThat(rig.get("/v1/search?name=Grace+Hopper").json().path("entities")).isEmpty();
   }
 
   @Test

@@ -2,8 +2,10 @@ package coref.store.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Table;
 import coref.model.ByteReader;
@@ -67,6 +69,7 @@ record LinesOf(HandleRange slice, long shardEnd, ExportFile file) implements Sha
       case REDIRECTS -> Tables.REDIRECTS;
       case CONFLICTS -> Tables.CONFLICTS;
       case SUPERSEDED -> Tables.SUPERSEDED;
+      case QUARANTINE -> Tables.QUARANTINE;
       case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
     };
   }
@@ -75,6 +78,13 @@ record LinesOf(HandleRange slice, long shardEnd, ExportFile file) implements Sha
     return switch (file) {
       case ASSIGNMENTS -> columns(Lookup.idOf(row), shard.assignment(key).entity());
       case REDIRECTS -> columns(Ids.format(key), shard.successor(key));
+      case QUARANTINE ->
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("id", Lookup.idOf(shard.rows().get(Tables.MENTIONS, key)))
+              .put("error", Quarantined.fromRow(row).error())
+              .toString()
+              .getBytes(UTF_8);
       default -> MentionJson.toBytes(Lookup.mentionOf(row));
     };
   }

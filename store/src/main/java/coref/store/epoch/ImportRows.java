@@ -6,6 +6,7 @@ import coref.inference.decisions.Verdict;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
@@ -19,7 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The two stages that store an export's assignments, redirects or decisions, after its mentions.
+ * The two stages that store an export's assignments, redirects, decisions or quarantine, after its
+ * mentions.
  */
 final class ImportRows {
   static final String BAD_ASSIGNMENTS = "bad_assignments";
@@ -27,6 +29,7 @@ final class ImportRows {
   private static final int ASSIGNMENTS = 60;
   private static final int REDIRECTS = 61;
   private static final int VERDICTS = 62;
+  private static final int QUARANTINE = 63;
 
   private ImportRows() {}
 
@@ -42,6 +45,10 @@ final class ImportRows {
         case ASSIGNMENTS -> {
           String id = in.string();
           mail.post(ASSIGNMENTS, Lookup.keyOf(id)).string(id).fixed64(in.fixed64());
+        }
+        case QUARANTINE -> {
+          String id = in.string();
+          mail.post(QUARANTINE, Lookup.keyOf(id)).string(id).string(in.string());
         }
         case REDIRECTS -> mail.post(REDIRECTS, in.fixed64()).fixed64(in.fixed64());
         case DECISIONS -> mail.post(VERDICTS, Docket.HOME).bytes(in.bytes());
@@ -62,9 +69,18 @@ final class ImportRows {
           in -> new Assigned(in.string(), in.fixed64()),
           (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, tally)));
       mail.each(REDIRECTS, (retired, in) -> Lookup.redirect(retired, in.fixed64(), shard));
+      mail.each(
+          QUARANTINE, (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
       List<Verdict> verdicts = new ArrayList<>();
       mail.each(VERDICTS, (docket, in) -> verdicts.add(Verdict.fromRow(in.bytes())));
       tally.note(new ByteWriter().varint(Decisions.restore(verdicts, shard)).toBytes());
+    }
+
+    /** It is tried again at the next request for a retry, like any other. */
+    private static void quarantine(long handle, String error, Shard shard) {
+      if (shard.get(Tables.MENTIONS, handle) != null) {
+        shard.put(Tables.QUARANTINE, handle, new Quarantined(0, error).toRow());
+      }
     }
 
     private static void assign(Assigned line, Lookup lookup, Shard shard, Tally tally) {

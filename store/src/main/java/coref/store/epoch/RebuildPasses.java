@@ -33,6 +33,7 @@ final class RebuildPasses implements Rebuild.Passes {
   private final EpochWorkers.Factory factory;
   private final Manifest base;
   private final long passMentions;
+  private final long taskBytes;
   private final Set<Long> published;
   private final StoredModels models = new StoredModels();
   private List<List<Segment>> stacks;
@@ -40,6 +41,7 @@ final class RebuildPasses implements Rebuild.Passes {
   /** Blobs are written for the epoch after that of the base. */
   RebuildPasses(Site site, EpochWorkers.Factory factory, Settings settings, Manifest base) {
     this.passMentions = settings.sliceMentions() * base.sharding().shards();
+    this.taskBytes = settings.taskBytes();
     this.site = site;
     this.factory = factory;
     this.base = base;
@@ -58,11 +60,11 @@ final class RebuildPasses implements Rebuild.Passes {
   }
 
   @Override
-  public <T> T run(Function<Pipeline, T> stages) {
+  public <T> T run(boolean bounded, Function<Pipeline, T> stages) {
     Manifest begun = result(base.resolution(), base.provenance());
 
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
-      Pipeline pipeline = new Pipeline(workers);
+      Pipeline pipeline = new Pipeline(bounded ? new BoundedWorkers(workers, taskBytes) : workers);
       T result = site.host(() -> stages.apply(pipeline));
       moveOn(
           WriteSegments.stacks(

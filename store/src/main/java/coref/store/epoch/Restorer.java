@@ -132,11 +132,9 @@ final class Restorer {
     while (!groups.isEmpty()) {
       List<Chunk> group = groups.pop();
       try {
-        note(passes.run(workers -> load(workers, kind, group)));
+        note(passes.run(/* bounded= */ group.size() > 1, workers -> load(workers, kind, group)));
       } catch (OverflowException e) {
-        if (group.size() == 1) {
-          throw e;
-        }
+
         groupsOf(group, (group.size() + 1) / 2).forEach(groups::push);
       }
     }
@@ -151,13 +149,13 @@ final class Restorer {
   }
 
   private Tally load(Pipeline workers, ExportFile kind, List<Chunk> chunks) {
-    Import bodies = new Import(new BoundedWorkers(workers, settings.taskBytes()), settings);
+    Import bodies = new Import(workers, settings);
     StagedChunks staged = new StagedChunks(chunks);
     switch (kind) {
       case MENTIONS -> bodies.mentions(staged);
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
-      case ASSIGNMENTS, DECISIONS, REDIRECTS -> {
+      case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE -> {
         workers.run(new ImportRows.SendRows(kind, staged));
         return workers.run(new ImportRows.StoreRows());
       }

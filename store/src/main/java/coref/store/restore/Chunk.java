@@ -1,5 +1,6 @@
 package coref.store.restore;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.inference.decisions.Verdict;
 import coref.inference.rows.Ids;
@@ -67,6 +68,10 @@ public record Chunk(String kind, String blob, String checksum) implements Serial
       case DECISIONS -> {
         Verdict verdict = DecisionJson.verdictIn(DecisionJson.parse(line.bytes()));
         out.bytes(verdict.toRow());
+      }
+      case QUARANTINE -> {
+        JsonNode json = DecisionJson.parse(line.bytes());
+        out.string(json.path("id").asText()).string(json.path("error").asText());
       }
       case ASSIGNMENTS -> {
         String[] columns = columns(line);

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.decisions.Ruling;
+import coref.inference.rounds.OverflowException;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution;
+import coref.inference.stage.Sharding;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
 import coref.model.Decision;
 import coref.model.Mention;
 import coref.store.Batch;
 import coref.store.Blobs;
+import coref.store.EpochReport.StageReport;
 import coref.store.Family;
 import coref.store.Format;
 import coref.store.Manifest;
@@ -116,6 +121,18 @@ final class RebuilderTest {
   }
 
   @Test
+  void aPassThatNeedsTooMuchMemoryIsHalved() throws IOException {
+    List<Object> answers = answers(original);
+    EpochWorkers.Factory small =
+        (base, mentions) -> new Overflowing(local.workers.begin(base, mentions), 50);
+
+    Manifest rebuilt = new Rebuilder(local.site, small, SEARCH).rebuild(original, blob -> false);
+
+    assertThat(rebuilt.resolution().score()).isEqualTo(original.resolution().score());
+    assertThat(answers(rebuilt)).isEqualTo(answers);
+  }
+
+  @Test
   void whatLaterPassesReplaceIsDeletedAtOnce() throws IOException {
     Set<Long> before = storedBlobs();
 
@@ -134,6 +151,33 @@ final class RebuilderTest {
     assertThatThrownBy(() -> Manifest.fromBytes(newer.toBytes()))
         .isInstanceOf(Format.TooNewException.class)
         .hasMessageContaining("newer version of coref");
+  }
+
+  /** Overflows whenever a stage has summarized more than so many mentions. */
+  private record Overflowing(EpochWorkers workers, long mentions) implements EpochWorkers {
+    @Override
+    public Tally run(Stage stage) {
+      Tally tally = workers.run(stage);
+      if (tally.get("summarized") > mentions) {
+        throw new OverflowException("too many");
+      }
+      return tally;
+    }
+
+    @Override
+    public Sharding sharding() {
+      return workers.sharding();
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return workers.reports();
+    }
+
+    @Override
+    public void close() {
+      workers.close();
+    }
   }
 
   private static Mention mention(String id, int person) {
