@@ -67,6 +67,7 @@ and some throwaway prototypes from before this repository.
 
 **Epochs on many nodes**
 
+- [The batch job on the user's Spark](batch-on-spark.md)
 - [Spark without a master](spark-without-a-master.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
 - [One exchange, from three nodes to a thousand](one-exchange.md)
