@@ -10,6 +10,7 @@ const CAPTIONS = new Map([
   ["attributes_and_context", ["Shared details", "Addresses, associates, context"]],
   ["documents", ["Same document", "Named again, or named otherwise"]],
   ["spread", ["Spread", "Some matches are chance"]],
+  ["topics", ["Subjects", "Its texts resemble those of the others"]],
   ["decisions", ["Analysts' decisions", "They outweigh all evidence"]],
 ]);
 

@@ -6,7 +6,9 @@ import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
 import coref.model.factors.Slot;
 import coref.model.factors.SourceCounts;
+import coref.model.factors.TextVector;
 import coref.model.factors.Ties;
+import coref.model.factors.Topics;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Value;
@@ -23,8 +25,8 @@ import java.util.Map;
  *
  * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
  * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link Slot} for each thing that
- * an entity has one of, and its {@link Circumstances}; and of any {@link Documents} and {@link
- * Ties}. docs/model.md gives the reasons.
+ * an entity has one of, and its {@link Circumstances}; and of any {@link Topics}, {@link Documents}
+ * and {@link Ties}. docs/model.md gives the reasons.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
@@ -33,6 +35,7 @@ public final class Summary {
   private static final int TRAITS = Trait.ALL.size();
   private static final int DOCUMENTED = 2 << TRAITS;
   private static final int TIED = 4 << TRAITS;
+  private static final int WITH_TOPICS = 8 << TRAITS;
 
   /** By trait; null where no mention ever gave one. */
   private final Slot[] slots = new Slot[TRAITS];
@@ -50,6 +53,9 @@ public final class Summary {
 
   /** Null unless one of the mentions is in a document that counts. */
   private Documents documents;
+
+  /** Null unless one of the mentions has a long text that counts. */
+  private Topics topics;
 
   private long size;
   private long score;
@@ -84,6 +90,7 @@ public final class Summary {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
     }
+    summary.topics = TextVector.of(features, name, weights);
     summary.documents = Documents.of(features, weights);
     return summary;
   }
@@ -124,6 +131,7 @@ public final class Summary {
     }
     terms.put("attributes_and_context", circumstances.shared());
     terms.put("spread", circumstances.spread());
+    terms.put("topics", topical());
     terms.put("documents", documented());
     terms.put("decisions", decided());
     return terms;
@@ -156,6 +164,7 @@ public final class Summary {
       sources = null;
       Arrays.fill(slots, null);
       documents = null;
+      topics = null;
     } else if (!sameType(other)) {
       throw new IllegalArgumentException("A person and a company cannot be one entity");
     }
@@ -198,6 +207,7 @@ public final class Summary {
         circumstances.scoreWith(other.circumstances, 1)
             - circumstances.score()
             - other.circumstances.score();
+    gain += topicalWith(other, 1) - topical() - other.topical();
     gain += documentedWith(other, 1) - documented() - other.documented();
     long hope = gain;
     for (int t = 0; t < TRAITS; t++) {
@@ -231,6 +241,10 @@ public final class Summary {
       Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
     }
     circumstances.add(other.circumstances, sign);
+    if (other.topics != null) {
+      topics = topics == null ? new Topics() : topics;
+      topics.add(other.topics, sign);
+    }
     if (other.documents != null) {
       documents = documents == null ? new Documents() : documents;
       documents.add(other.documents, sign);
@@ -251,7 +265,7 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score = prior(size, sources) + circumstances.score() + documented() + decided();
+    score = prior(size, sources) + circumstances.score() + topical() + documented() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -265,7 +279,7 @@ public final class Summary {
     SourceCounts mixed = sourcesWith(other, sign);
     Weights commonest = mixed == null ? weights : mixed.commonest();
     long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
-    sum += documentedWith(other, sign);
+    sum += topicalWith(other, sign) + documentedWith(other, sign);
     sum +=
         ties == null || other.ties == null
             ? decided() + other.decided()
@@ -279,6 +293,16 @@ public final class Summary {
       }
     }
     return sum;
+  }
+
+  private long topical() {
+    return topics == null ? 0 : topics.score();
+  }
+
+  private long topicalWith(Summary other, int sign) {
+    return topics == null || other.topics == null
+        ? topical() + other.topical()
+        : topics.scoreWith(other.topics, sign);
   }
 
   private long documented() {
@@ -352,7 +376,8 @@ public final class Summary {
         leader(Trait.NAME),
         leader(Trait.BIRTH_DATE),
         leader(Trait.IDENTIFIER),
-        circumstances);
+        circumstances,
+        topics);
   }
 
   private Value leader(Trait trait) {
@@ -360,9 +385,9 @@ public final class Summary {
   }
 
   /**
-   * The size; a bit for the type, one for each trait that is given, one for documents and one for
-   * ties; the circumstances; the sources; the documents; the ties; the slots. Equal sets write
-   * equal bytes.
+   * The size; a bit for the type, one for each trait that is given, and one each for documents,
+   * ties and topics; the circumstances; the sources; the topics; the documents; the ties; the
+   * slots. Equal sets write equal bytes.
    */
   public void writeTo(ByteWriter out) {
     writeTo(out, null);
@@ -392,12 +417,17 @@ public final class Summary {
       flags |= has(t) ? 2 << t : 0;
     }
     boolean documented = documents != null && !documents.isEmpty();
+    boolean topical = topics != null && !topics.isEmpty();
+    flags |= topical ? WITH_TOPICS : 0;
     flags |= documented ? DOCUMENTED : 0;
     boolean tied = ties != null && !ties.isEmpty();
     circumstances.writeTo(
         out.varint(flags | (tied ? TIED : 0)), whole == null ? null : whole.circumstances);
     if (sources != null) {
       sources.writeTo(out);
+    }
+    if (topical) {
+      topics.writeTo(out, whole == null ? null : whole.topics);
     }
     if (documented) {
       documents.writeTo(out, whole == null ? null : whole.documents);
@@ -426,6 +456,9 @@ public final class Summary {
     Weights weights = sources == null ? bySource.get(0) : sources.commonest();
     Summary summary = new Summary(weights, size, circumstances);
     summary.sources = sources;
+    if ((flags & WITH_TOPICS) != 0) {
+      summary.topics = Topics.read(in, whole == null ? null : whole.topics);
+    }
     if ((flags & DOCUMENTED) != 0) {
       summary.documents = Documents.read(in, whole == null ? null : whole.documents);
     }

@@ -25,9 +25,6 @@ public final class FieldValues {
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC = 2;
 
-  /** But a word of a text keeps at least this share of its worth, however long the text is. */
-  private static final double WORDS = 0.25;
-
   /** In nats: a value that more than some seven entities have is crowded. */
   private static final double FEW = 2;
 
@@ -37,7 +34,11 @@ public final class FieldValues {
    */
   private static final double SELDOM = 10;
 
-  private static final int MOST_TOKENS = 48;
+  /**
+   * A field with more is a long text. Its words that recur in the corpus are left to {@link
+   * Topics}, as a large entity would hold them all.
+   */
+  public static final int MAX_TOKENS = 48;
 
   /** A lighter token is not worth its bytes. */
   private static final int LIGHTEST = Value.units(0.375);
@@ -80,16 +81,15 @@ public final class FieldValues {
       }
       evidence[t] = learned.trust() * Math.max(0, here - discount);
     }
-    if (tokens.length > MOST_TOKENS) {
-      thin();
+    if (tokens.length > MAX_TOKENS) {
+      thin(weights);
     }
     for (double nats : evidence) {
       sum += nats;
       rarest = nats > rarest ? nats : rarest;
     }
     double most = field.shape() == Field.Shape.VALUE ? PARTS_OF_A_VALUE : ITEMS_OR_WORDS;
-    worth =
-        Math.max(Math.min(sum, most * rarest), field.shape() == Field.Shape.TEXT ? WORDS * sum : 0);
+    worth = Math.min(sum, most * rarest);
   }
 
   /** The circumstances of one mention. */
@@ -99,7 +99,7 @@ public final class FieldValues {
     int tokens = 0;
     for (int f = 0; f < all.length; f++) {
       all[f] = new FieldValues(fields.get(f), anywhere, weights);
-      tokens += 1 + Math.min(MOST_TOKENS, all[f].tokens.length);
+      tokens += 1 + Math.min(MAX_TOKENS, all[f].tokens.length);
     }
     double independent = independentShare(all);
     LongArrayList entries = new LongArrayList(tokens);
@@ -115,15 +115,16 @@ public final class FieldValues {
   }
 
   /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */
-  private void thin() {
+  private void thin(Weights weights) {
     double[] ranks = new double[tokens.length];
     for (int t = 0; t < ranks.length; t++) {
+      evidence[t] = TextVector.rarity(field, tokens[t], weights) > 0 ? 0 : evidence[t];
       ranks[t] = ((tokens[t] & 0xffffff) + 1) / (evidence[t] * evidence[t] * evidence[t]);
     }
     double[] sorted = ranks.clone();
     Arrays.sort(sorted);
     for (int t = 0; t < ranks.length; t++) {
-      evidence[t] = ranks[t] < sorted[MOST_TOKENS] ? evidence[t] : 0;
+      evidence[t] = ranks[t] < sorted[MAX_TOKENS] ? evidence[t] : 0;
     }
   }
 
@@ -147,6 +148,8 @@ public final class FieldValues {
   private void addTo(LongArrayList entries, double independent, double crowdedBelow) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
+    miss =
+        tokens.length > MAX_TOKENS ? 0 : miss; // Two long texts seldom share a word that is left.
     miss = Value.units(miss) >= LIGHTEST && learned.token() > 0 ? miss : 0;
     if (miss > 0) {
       entries.add((long) learned.token() << 32 | Value.units(miss));

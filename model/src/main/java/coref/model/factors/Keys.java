@@ -9,9 +9,15 @@ import java.util.Arrays;
  *
  * @param birthDate or null
  * @param identifier or null
+ * @param topics or null
  */
 public record Keys(
-    Weights weights, Value name, Value birthDate, Value identifier, Circumstances circumstances) {
+    Weights weights,
+    Value name,
+    Value birthDate,
+    Value identifier,
+    Circumstances circumstances,
+    Topics topics) {
   /** Each is a row on disk. Only a mention with few attributes has room for the weaker kinds. */
   private static final int MOST = 9;
 
@@ -74,6 +80,11 @@ public record Keys(
       keys.add(
           Kind.DATE.key(birthDate.month(), named.crowded ? named.clanKey : named.clan, weights));
       keys.add(Kind.DATE.key(birthDate.code(), with, weights));
+    }
+    if (topics != null && !topics.isEmpty()) {
+      for (long word : topics.keys(TOKENS)) {
+        keys.add(Kind.VALUE.key(word, 0, weights));
+      }
     }
     int first = named.crowded ? tokens.length : Math.min(TOKENS, tokens.length);
     for (int t = 0; t < first; t++) {

@@ -19,6 +19,9 @@ public final class Marks {
   /** Lists by how much a family name foretells a given name, since both tell of one origin. */
   public static final long ORIGIN = Hashes.of("\0origin");
 
+  /** Lists 1 if the source has long texts, whose words are then listed for {@link TextVector}. */
+  public static final long LONG_TEXTS = Hashes.of("\0texts");
+
   /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
   public static final long ANY_SERIES = Hashes.of("\0series");
 

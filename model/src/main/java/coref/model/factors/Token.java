@@ -15,6 +15,10 @@ final class Token {
     return Math.max(FIRST_VALUE, (int) (hash >>> 35) << 2) | (crowded ? 2 : 0) | (common ? 1 : 0);
   }
 
+  static int ofWord(long hash) {
+    return Math.max(FIRST_VALUE, (int) (hash >>> 33));
+  }
+
   static boolean isField(int token) {
     return token < FIRST_VALUE;
   }

@@ -86,6 +86,15 @@ public record Features(
     }
   }
 
+  /** How many distinct words its running texts have. */
+  public int words() {
+    int words = 0;
+    for (Field field : fields) {
+      words += field.shape() == Field.Shape.TEXT ? field.tokens().length : 0;
+    }
+    return words;
+  }
+
   /** Whether it has a birth date or an identifier, which can tell two of one name apart. */
   public boolean hasCode() {
     return birthDate != null || identifier != null;

@@ -9,7 +9,8 @@ import java.util.Set;
 
 /**
  * A first guess at the entities of one name. A company's name is one company's, and a person's name
- * with n mentions is that of the square root of n people, unless their identifiers show more.
+ * with n mentions is that of the square root of n people, unless their identifiers show more, or
+ * its {@linkplain NameWords words} suggest fewer.
  *
  * <p>Too low a guess is never undone: the search merges the namesakes, and the next estimate takes
  * their differing identifiers for noise.
@@ -28,8 +29,8 @@ final class Bearers {
   }
 
   /** The number of the mention's entity, once all mentions of the name were added. */
-  int which(Features features, boolean person) {
-    int usual = person ? (int) Math.sqrt(mentions) : 1;
+  int which(Features features, double doubt) {
+    int usual = (int) (1 + doubt * (Math.sqrt(mentions) - 1));
     // A giant's few typos among many repeats count for little.
     int shown = (int) ((long) identifiers.size() * identifiers.size() / (identified + 1));
     return shown > usual && features.identifier() != null

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Counts how many entities of the uniform sample have each value. Entities are counted and not
@@ -25,7 +26,7 @@ final class Census {
   private static final int MOST_KEYS = 50;
 
   private static final int MOST_LISTED_PER_KEY = 10_000;
-  private static final int MOST_LISTED_ANYWHERE = 50_000;
+  static final int MAX_LISTED_ANYWHERE = 50_000;
 
   /**
    * The rarity of what is not listed. Pooled, a key's words would make its whole values seem
@@ -119,11 +120,15 @@ final class Census {
     columns.computeIfAbsent(key, Column::new).count(Field.token(key, text), entity);
   }
 
+  /** The count that a value needs, so that at most so many are listed. */
+  static long leastListed(LongStream all, int most) {
+    long[] counts = all.sorted().toArray();
+    return counts.length <= most ? LISTED : Math.max(LISTED, counts[counts.length - most] + 1);
+  }
+
   private void list(Column column) {
-    long[] counts = column.holders.values().longStream().map(h -> h >> 32).sorted().toArray();
-    int most = column.key.equals(Marks.ANYWHERE) ? MOST_LISTED_ANYWHERE : MOST_LISTED_PER_KEY;
-    long least =
-        counts.length <= most ? LISTED : Math.max(LISTED, counts[counts.length - most] + 1);
+    int most = column.key.equals(Marks.ANYWHERE) ? MAX_LISTED_ANYWHERE : MOST_LISTED_PER_KEY;
+    long least = leastListed(column.holders.values().longStream().map(h -> h >> 32), most);
     column.holders.forEach(
         (token, holders) -> {
           if (holders >> 32 >= least) {

@@ -23,11 +23,15 @@ public final class Fit {
   private final boolean person;
   private final long corpusSize;
   private final List<Observation> observations;
+  private final NameWords nameWords;
+  private final TextFit texts;
 
   public Fit(boolean person, long corpusSize, List<Observation> observations) {
     this.person = person;
     this.corpusSize = corpusSize;
     this.observations = observations;
+    nameWords = new NameWords(observations, corpusSize);
+    texts = new TextFit(observations);
   }
 
   public List<Observation> observations() {
@@ -44,7 +48,11 @@ public final class Fit {
       names.computeIfAbsent(labels[i], name -> new Bearers()).add(features);
     }
     for (int i = 0; i < labels.length; i++) {
-      int bearer = names.get(labels[i]).which(observations.get(i).features(), person);
+      Features features = observations.get(i).features();
+      int bearer =
+          names
+              .get(labels[i])
+              .which(features, person ? nameWords.doubt(features.name().words()) : 0);
       labels[i] = Hashes.of(labels[i], bearer);
     }
     List<List<Observation>> entities = group(labels);
@@ -75,8 +83,9 @@ public final class Fit {
     // The rest is measured with the weights so far.
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
     census.rarities().put(Marks.MENTIONS, StrictMath.log1p((double) corpusSize));
+    texts.list(census.rarities());
     Series.list(observations, population, census.rarities());
-    Namesakes.list(entities, population, soFar);
+    Namesakes.list(nameWords, entities, population, soFar);
     DocumentFit.list(observations, population, soFar);
     Vocabulary vocabulary = VocabularyFit.estimate(entities, soFar);
     List<Noise> noise = NoiseFit.estimate(observations, examples, vocabulary, soFar);

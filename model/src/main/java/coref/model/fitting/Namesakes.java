@@ -36,14 +36,22 @@ final class Namesakes {
     /** The mentions that have a birth date or an identifier. */
     double coded;
 
-    Tally(double byWords) {
+    /** As {@link NameWords} has it. */
+    final double doubt;
+
+    Tally(double byWords, double doubt) {
+      this.doubt = doubt;
       this.byWords = byWords;
     }
   }
 
   private Namesakes() {}
 
-  static void list(List<List<Observation>> entities, Population population, Weights weights) {
+  static void list(
+      NameWords nameWords,
+      List<List<Observation>> entities,
+      Population population,
+      Weights weights) {
     if (weights.person()) {
       weights.rarities().put(Marks.ORIGIN, foretelling(entities, weights));
     }
@@ -52,7 +60,7 @@ final class Namesakes {
       Map<Tally, Integer> own = new HashMap<>();
       for (Observation observation : entity) {
         if (observation.uniform() && isTelling(observation.features(), weights)) {
-          count(observation.features(), own, tallies, weights);
+          count(observation.features(), own, tallies, weights, nameWords);
         }
       }
       own.forEach(
@@ -102,12 +110,17 @@ final class Namesakes {
   /** A bare mention stands alone for lack of evidence, and is no sign of a namesake. */
   private static boolean isTelling(Features features, Weights weights) {
     return features.hasCode()
+        || features.words() > FieldValues.MAX_TOKENS
         || FieldValues.weight(features.fields(), weights) > weights.unique() / 2;
   }
 
   /** Counts a mention for its name, and for the same with a first initial. */
   private static void count(
-      Features features, Map<Tally, Integer> own, Map<Long, Tally> tallies, Weights weights) {
+      Features features,
+      Map<Tally, Integer> own,
+      Map<Long, Tally> tallies,
+      Weights weights,
+      NameWords nameWords) {
     List<String> words = features.name().words();
     List<List<String>> forms =
         weights.person() && words.size() > 1 && words.get(0).length() > 1
@@ -117,7 +130,7 @@ final class Namesakes {
       Tally tally =
           tallies.computeIfAbsent(
               Marks.wholeName(form, weights.person()),
-              name -> new Tally(TraitValues.byWords(form, weights)));
+              name -> new Tally(TraitValues.byWords(form, weights), nameWords.doubt(form)));
       tally.coded += features.hasCode() ? 1 : 0;
       own.merge(tally, 1, Integer::sum);
     }
@@ -137,7 +150,8 @@ final class Namesakes {
     double unvouched = weights.person() ? Fit.lack(tally.coded / tally.mentions) : 0;
     double found =
         Math.max(
-            unvouched * FLOOR * (Math.sqrt(tally.mentions) - 1), tally.mentions / drawn / size - 1);
+            unvouched * tally.doubt * FLOOR * (Math.sqrt(tally.mentions) - 1),
+            tally.mentions / drawn / size - 1);
     double expected = population.entities() * StrictMath.exp(-tally.byWords);
     double namesakes = (tally.mentions * found + DOUBT * expected) / (tally.mentions + DOUBT);
     double unique = weights.unique();

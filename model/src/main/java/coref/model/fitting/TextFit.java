@@ -1,0 +1,71 @@
+package coref.model.fitting;
+
+import coref.model.factors.Marks;
+import coref.model.factors.Rarities;
+import coref.model.factors.TextVector;
+import coref.model.features.Features;
+import coref.model.features.Field;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lists the inverse document frequency of each word that recurs, if a source has long texts.
+ *
+ * <p>It counts mentions and not entities, so no partition can bias it. A much-named person counts
+ * for only a few, or the words that are said of them would pass for everyone's.
+ */
+final class TextFit {
+  /** In distinct words: the mean length of the text that a word stands in. A title has fewer. */
+  private static final double MIN_LENGTH = 24;
+
+  private final Long2DoubleOpenHashMap rarities = new Long2DoubleOpenHashMap();
+
+  TextFit(List<Observation> sample) {
+    List<Features> texts =
+        sample.stream()
+            .filter(Observation::uniform)
+            .map(Observation::features)
+            .filter(features -> features.words() > 0)
+            .toList();
+    long words = texts.stream().mapToLong(Features::words).sum();
+    long squares = texts.stream().mapToLong(text -> (long) text.words() * text.words()).sum();
+    if (squares > MIN_LENGTH * words) {
+      count(texts);
+    }
+  }
+
+  private void count(List<Features> texts) {
+    Map<List<String>, Integer> names = new HashMap<>();
+    texts.forEach(text -> names.merge(text.name().words(), 1, Integer::sum));
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+    Long2DoubleOpenHashMap votes = new Long2DoubleOpenHashMap();
+    double all = 0;
+    for (Features text : texts) {
+      double vote = Fit.vote(names.get(text.name().words()));
+      all += vote;
+      for (Field field : text.fields()) {
+        for (long token : field.tokens()) {
+          counts.addTo(TextVector.token(field, token), 1);
+          votes.addTo(TextVector.token(field, token), vote);
+        }
+      }
+    }
+    long least =
+        Census.leastListed(counts.values().intStream().asLongStream(), Census.MAX_LISTED_ANYWHERE);
+    for (long token : counts.keySet()) {
+      int count = counts.get(token);
+      if (count >= least) {
+        // Without the text that asks: one of the count is its own.
+        rarities.put(token, StrictMath.log(all / votes.get(token) * count / (count - 1)));
+      }
+    }
+  }
+
+  void list(Rarities table) {
+    rarities.forEach(table::put);
+    table.put(Marks.LONG_TEXTS, rarities.isEmpty() ? 0 : 1);
+  }
+}

@@ -1,0 +1,125 @@
+package coref.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** People who are known only from long texts. */
+class TopicsTest {
+  private static final Register REGISTER = new Register(1);
+  private static final List<String> VOCABULARY = words(2000);
+  private static final int NAMES = 4;
+  private static final int BEARERS = 5;
+  private static final int TEXTS = 30;
+
+  /** By person: texts of which a quarter is on that person's subject. */
+  private static final List<List<Mention>> PEOPLE =
+      IntStream.range(0, NAMES * BEARERS).mapToObj(TopicsTest::texts).toList();
+
+  private static final Model MODEL = Register.fit(PEOPLE.stream().flatMap(List::stream).toList());
+
+  private static List<String> words(int count) {
+    return Stream.generate(REGISTER::word).limit(count).toList();
+  }
+
+  private static List<Mention> texts(int person) {
+    String name = List.of("Wei Wang", "Wei Wong", "John Smith", "Ana Silva").get(person / BEARERS);
+    int first = person == BEARERS ? 0 : 100 * person; // One Wong has the subject of one Wang.
+    List<String> subject = VOCABULARY.subList(first, first + 100);
+    return IntStream.range(0, TEXTS).mapToObj(i -> text(name, subject)).toList();
+  }
+
+  private static Mention text(String name, List<String> subject) {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < 80; i++) {
+      List<String> from = i % 4 == 0 ? subject : VOCABULARY;
+      text.append(from.get(REGISTER.random.nextInt(from.size()))).append(' ');
+    }
+    return new Mention(
+        REGISTER.word() + name, null, Mention.Type.PERSON, name, Map.of(), text.toString());
+  }
+
+  private static Summary sum(int person, int from, int to) {
+    return Register.sum(MODEL, PEOPLE.get(person).subList(from, to));
+  }
+
+  private static byte[] bytes(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  @Test
+  void textsOnOneSubjectAreJoinedAndNamesakesStayApart() {
+    for (int person = 0; person < BEARERS; person++) {
+      assertThat(sum(person, 0, 15).gain(sum(person, 15, 30))).isPositive();
+      assertThat(sum(person, 0, 29).gain(sum(person, 29, 30))).isPositive();
+      assertThat(sum(person, 0, 30).gain(sum((person + 1) % BEARERS, 0, 30))).isNegative();
+      assertThat(sum(person, 0, 30).gain(sum((person + 1) % BEARERS, 0, 1))).isNegative();
+    }
+  }
+
+  @Test
+  void aSubjectInCommonIsNoEvidenceBetweenTwoNames() {
+    Summary both = sum(0, 0, 30);
+    long apart = both.terms().get("topics") + sum(BEARERS, 0, 30).terms().get("topics");
+    both.add(sum(BEARERS, 0, 30));
+    assertThat(both.terms()).containsEntry("topics", apart);
+    assertThat(apart).isPositive();
+  }
+
+  @Test
+  void aMuchNamedPersonWithARareNameIsOneEntityWhateverTheSubjects() {
+    List<Mention> news = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      int subject = i % 20 * 100;
+      String name = i < 200 ? "Zanele Vexley" : REGISTER.word() + " " + REGISTER.word();
+      news.add(text(name, VOCABULARY.subList(subject, subject + 100)));
+    }
+    Model model = Register.fit(news);
+    int[] entityOf = Register.partition(model, news.stream().map(model::summarize).toList());
+    assertThat(IntStream.of(entityOf).limit(200).distinct()).hasSize(1);
+  }
+
+  @Test
+  void everyChangeEqualsARecomputation() {
+    Register register = new Register(Register.seed());
+    List<Mention> outside = new ArrayList<>();
+    Stream.of(0, 1, BEARERS).forEach(person -> outside.addAll(PEOPLE.get(person).subList(0, 10)));
+    List<Mention> inside = new ArrayList<>();
+    Summary entity = MODEL.empty();
+    for (int step = 0; step < 150; step++) {
+      boolean adding = inside.isEmpty() || (!outside.isEmpty() && register.random.nextBoolean());
+      List<Mention> from = adding ? outside : inside;
+      Collections.shuffle(from, register.random);
+      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + step % 5));
+      Summary part = Register.sum(MODEL, moving);
+      (adding ? inside : outside).addAll(moving);
+      moving.clear();
+      long expected = entity.score();
+      if (adding) {
+        expected += part.score() + entity.gain(part);
+        entity.add(part);
+      } else {
+        expected -= part.score() + entity.hold(part);
+        entity.remove(part);
+      }
+      Summary anew = Register.sum(MODEL, inside);
+      Summary read = MODEL.read(new ByteReader(bytes(entity)));
+      assertThat(List.of(entity.score(), anew.score(), read.score())).containsOnly(expected);
+      assertThat(bytes(entity)).isEqualTo(bytes(anew));
+      if (adding) {
+        ByteWriter within = new ByteWriter();
+        entity.writePart(part, within);
+        assertThat(bytes(read.readPart(new ByteReader(within.toBytes())))).isEqualTo(bytes(part));
+      }
+      entity = step % 3 == 0 ? read : entity;
+    }
+  }
+}
