@@ -15,6 +15,7 @@ COREF = HERE.parent.parent / "coref"
 SYSTEMS = ["name", "rules", "splink", "coref"]
 DAY_SYSTEM = "splink-day"
 COLUMNS = ["b3_precision", "b3_recall", "b3_f1", "pairwise_f1", "cpu_s", "wall_s", "peak_mib"]
+COLUMNS += ["worst_merge_misplaced"]
 
 
 def arguments():
@@ -61,7 +62,11 @@ def evaluate(corpus, assignment):
     command = [COREF, "evaluate", "--json", "--subset", corpus / "truth.tsv", assignment]
     scores = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
     b_cubed = {f"b3_{measure}": value for measure, value in scores["b_cubed"].items()}
-    return b_cubed | {"mentions": scores["mentions"], "pairwise_f1": scores["pairwise"]["f1"]}
+    return b_cubed | {
+        "mentions": scores["mentions"],
+        "pairwise_f1": scores["pairwise"]["f1"],
+        "worst_merge_misplaced": scores["worst_false_merge"]["misplaced"],
+    }
 
 
 def fingerprint(corpus, threads):

@@ -1,4 +1,4 @@
-"""Trains Splink 4 on DuckDB by EM, with no labels."""
+"""Trains Splink 5 on DuckDB by EM, with no labels."""
 
 import logging
 
@@ -14,12 +14,12 @@ RANDOM_PAIRS = 5e6
 
 
 def train(records, setup, threads):
-    """Takes a table of records, and returns a linker that is ready to predict."""
+    """Takes a table of records, and returns a linker that is ready to predict, and its database."""
     logging.getLogger("splink").setLevel(logging.ERROR)
     connection = duckdb.connect(config={"threads": threads})
     connection.from_arrow(records).create("mentions")
     database = DuckDBAPI(connection)
-    linker = Linker("mentions", settings(records, setup), database, set_up_basic_logging=False)
+    linker = Linker(database.register("mentions"), settings(records, setup), log_level=None)
     training = linker.training
     sure_matches = [block_on(block_name(columns)) for columns in setup.sure_matches]
     training.estimate_probability_two_random_records_match(sure_matches, recall=0.6)
@@ -28,7 +28,7 @@ def train(records, setup, threads):
         training.estimate_parameters_using_expectation_maximisation(
             block_on(*columns, block_name(columns)), estimate_without_term_frequencies=True
         )
-    return linker
+    return linker, database
 
 
 def settings(records, setup):
@@ -39,6 +39,12 @@ def settings(records, setup):
         blocking_rules_to_generate_predictions=blocking_rules(setup),
         retain_matching_columns=False,
     )
+
+
+def term_frequency_columns(records, setup):
+    comparisons = settings(records, setup).comparisons
+    levels = [level for comparison in comparisons for level in comparison["comparison_levels"]]
+    return {level["tf_adjustment_column"] for level in levels if "tf_adjustment_column" in level}
 
 
 def block_name(columns):

@@ -16,7 +16,7 @@ def from_scratch(corpus, threads):
     cost = Cost()
     scored = []
     for rows, setup in zip(records.read([corpus / "base.ndjson"]), [PEOPLE, COMPANIES]):
-        linker = splink_model.train(splink_model.table(rows, setup), setup, threads)
+        linker, _ = splink_model.train(splink_model.table(rows, setup), setup, threads)
         pairs = linker.inference.predict(threshold_match_weight=hindsight.THRESHOLDS[0])
         # Timed at a usual threshold; the answer comes from the best one.
         linker.clustering.cluster_pairwise_predictions_at_threshold(pairs, 0.95)
@@ -47,14 +47,16 @@ def add_day(corpus, threads):
     for kind, (rows, setup, new) in enumerate(zip(everything, [PEOPLE, COMPANIES], new_counts)):
         ids, old = [row["id"] for row in rows], len(rows) - new
         table = splink_model.table(rows, setup)
-        linker = splink_model.train(table, setup, threads)
+        linker, database = splink_model.train(table, setup, threads)
         pairs = weights(linker.inference.predict(threshold_match_weight=hindsight.THRESHOLDS[0]))
         in_base = np.maximum(pairs[0], pairs[1]) < old
         threshold, clusters = hindsight.best_clusters(ids[:old], [c[in_base] for c in pairs], truth)
+        for column in splink_model.term_frequency_columns(table, setup):
+            linker.table_management.compute_tf_table(column)
 
         matching = Cost()
-        rules = splink_model.blocking_rules(setup)
-        found = linker.inference.find_matches_to_new_records(table.slice(old), rules, threshold)
+        sides = database.register("mentions"), database.register(table.slice(old))
+        found = linker.inference.predict_between(*sides, threshold_match_weight=threshold)
         clusters = join(np.concatenate([clusters, np.arange(old, len(ids))]), weights(found))
         spent = matching.report()
 
