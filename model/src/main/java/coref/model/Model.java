@@ -138,16 +138,13 @@ public final class Model {
     return source == 0 ? MAIN_SOURCE : 2 * source + mention.type().ordinal();
   }
 
-  /** About how many mentions of a kind, other than the main one, the corpus had at the fit. */
+  /**
+   * About how many mentions of a kind, of those above {@link #UNFAMILIAR}, the corpus had at the
+   * fit.
+   */
   public long fittedOf(int kind) {
-    return kind == UNFAMILIAR
-        ? 0
-        : (long)
-            StrictMath.exp(
-                weights(Mention.Type.values()[kind % 2])
-                    .get(kind / 2)
-                    .rarities()
-                    .get(Marks.MENTIONS, 0));
+    Weights source = weights(Mention.Type.values()[kind % 2]).get(kind / 2);
+    return (long) StrictMath.exp(source.rarities().get(Marks.MENTIONS, 0));
   }
 
   /** Those of the mention's type and source. */

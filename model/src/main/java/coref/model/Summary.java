@@ -155,6 +155,17 @@ public final class Summary {
     return dissent;
   }
 
+  /** How many distinct values rival the commonest, without their own variants. Costs the values. */
+  public long rivals() {
+    long[] rivals = {0};
+    for (Slot slot : slots) {
+      if (slot != null && slot.dissent() > 0) {
+        slot.forEachRelation(relation -> rivals[0] += relation.isRivalry() ? 1 : 0);
+      }
+    }
+    return rivals[0];
+  }
+
   /**
    * Adds a disjoint set of the same type, which stays unchanged. Costs the size of {@code other}.
    */

@@ -188,7 +188,8 @@ final class Refitting {
         || (state.refit == null
             && (size.mentions < state.model.madeFor()
                 || isOutgrown(state.model, previous, size)
-                || hasNewSource(state.model, size)))) {
+                || SourceGrowth.hasUnfamiliar(state.model, size.mentions)
+                || SourceGrowth.hasDoubled(state.model, models, size.mentions)))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
     RefitRoom room = models.roomForRefit();
@@ -254,11 +255,6 @@ final class Refitting {
     return size.hasGrown(growth, model);
   }
 
-  private boolean hasNewSource(Fitted model, Size size) {
-    return !model.arrived().isEmpty()
-        && SourceGrowth.callsForFit(model.arrived(), models.load(model.address()), size.mentions);
-  }
-
   /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
   private static Refit awaitLull(Refit due, boolean quiet) {
     Slice lull = new Slice(0, QUIET_EPOCHS);
@@ -298,7 +294,7 @@ final class Refitting {
     boolean stays =
         ofItsSize
             && !trial.isWorthRescoring()
-            && !SourceGrowth.hasUnfamiliar(old.arrived(), surveyed.mentions);
+            && !SourceGrowth.hasUnfamiliar(old, surveyed.mentions);
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     Fitted tried =
         new Fitted(

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.inference.rows.Resolution.Fitted;
 import coref.inference.stage.Tally;
 import coref.model.Hashes;
 import coref.model.Mention;
@@ -48,18 +49,20 @@ final class SourceGrowth {
     return all;
   }
 
-  /** Whether notably many mentions are of no source that the model knows. */
-  static boolean hasUnfamiliar(Map<Integer, Long> arrived, long mentions) {
-    return isNotable(arrived.getOrDefault(Model.UNFAMILIAR, 0L), mentions);
+  /**
+   * Whether notably many mentions are of no source that the model knows. Any source has a few that
+   * are laid out as none in its sample was, so the bar rises with what has come since the fit.
+   */
+  static boolean hasUnfamiliar(Fitted fitted, long mentions) {
+    long since = mentions - fitted.corpusSize();
+    return isNotable(fitted.arrived().getOrDefault(Model.UNFAMILIAR, 0L), mentions + since);
   }
 
-  /** Whether they are, or a notable source has at least doubled since the fit. */
-  static boolean callsForFit(Map<Integer, Long> arrived, Model model, long mentions) {
-    return arrived.entrySet().stream()
-        .anyMatch(
-            kind ->
-                isNotable(kind.getValue(), mentions)
-                    && kind.getValue() >= model.fittedOf(kind.getKey()));
+  /** Whether a notable source, other than the main one, has at least doubled since the fit. */
+  static boolean hasDoubled(Fitted fitted, Models models, long mentions) {
+    return fitted.arrived().entrySet().stream()
+        .filter(kind -> kind.getKey() != Model.UNFAMILIAR && isNotable(kind.getValue(), mentions))
+        .anyMatch(kind -> kind.getValue() >= models.load(fitted.address()).fittedOf(kind.getKey()));
   }
 
   private static boolean isNotable(long arrived, long mentions) {

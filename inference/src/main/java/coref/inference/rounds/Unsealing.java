@@ -25,15 +25,22 @@ final class Unsealing {
   /** For one entity at a time, since its home is sent each of them. */
   private static final int MAX_MENTIONS = 1 << 14;
 
-  /** Slips of the pen contradict fewer than one in so many mentions, and fewer than so many. */
-  private static final int SLIPS = 8;
+  /** Blunders contradict fewer than one in so many mentions. */
+  private static final int BLUNDERS = 8;
+
+  /** A former name is one rival value, and blunders add one in some dozens of mentions. */
+  private static final int MIN_RIVALS = 3;
+
+  private static final int MENTIONS_A_RIVAL = 64;
 
   private Unsealing() {}
 
-  /** Whether many of the mentions contradict the sub-entity that they are sealed in. */
+  /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
   static boolean hidesContradictions(List<Part> parts) {
-    long hidden = parts.stream().mapToLong(part -> part.summary().dissent()).sum();
-    return hidden >= Math.max(SLIPS, size(parts) / SLIPS);
+    long size = size(parts);
+    return parts.stream().mapToLong(part -> part.summary().dissent()).sum() >= size / BLUNDERS
+        && parts.stream().mapToLong(part -> part.summary().rivals()).sum()
+            >= MIN_RIVALS + size / MENTIONS_A_RIVAL;
   }
 
   /**
