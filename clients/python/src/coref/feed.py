@@ -1,6 +1,7 @@
 """Sends mentions, and can then wait until a settled snapshot holds them."""
 
 import json
+import logging
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -11,6 +12,7 @@ from .transport import Transport
 
 _REQUEST_BYTES = 1 << 20
 _POLL_SECONDS = 0.2
+_FAILURE_POLL_SECONDS = 5
 
 
 class Feed:
@@ -36,6 +38,7 @@ class Feed:
         began = time.monotonic()
         snapshot = self._latest()
         certain, prompted = snapshot.epoch + 2, None
+        asked = began
         while True:
             if snapshot.settled:
                 held = snapshot.epoch >= certain or self._is_held_by(snapshot.epoch)
@@ -46,8 +49,16 @@ class Feed:
                     prompted = snapshot.epoch
             if timeout is not None and time.monotonic() - began > timeout:
                 raise TimeoutError(f"No settled snapshot held the mentions after {timeout} s. They are stored.")
+            if time.monotonic() - asked > _FAILURE_POLL_SECONDS:
+                asked = time.monotonic()
+                self._warn_of_failing_epochs()
             time.sleep(_POLL_SECONDS)
             snapshot = self._latest()
+
+    def _warn_of_failing_epochs(self) -> None:
+        epochs = self._transport.send("GET", "/v1/status/epochs").json()["epochs"]
+        if epochs["failing"]:
+            logging.getLogger("coref").warning("Epoch %s is failing: %s", epochs["next"], epochs["error"])
 
     def _latest(self) -> Snapshot:
         return parse(Snapshot, self._transport.send("GET", "/v1/snapshots/latest").json())

@@ -58,7 +58,7 @@ public final class Distributor {
     double growth = known == null ? 1 : Math.max(1, (double) atMost / known.madeFor());
     Stage admit = new Admit(previous.generation()).then(new CountBearers(atMost, growth));
     if (recovery != null || previous.quarantine().mentions() > 0) {
-      admit = admit.then(new UpdateQuarantine(previous, recovery));
+      admit = admit.then(new UpdateQuarantine(previous, models, recovery));
     }
     // If no fit is near, mentions are summarized in the task that admits them.
     boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));

@@ -13,6 +13,8 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.Mention;
+import coref.model.Model;
+import coref.model.features.Features;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
@@ -26,7 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  *
  * @param recovery null in an ordinary pass
  */
-record UpdateQuarantine(Resolution previous, Recovery recovery) implements Stage {
+record UpdateQuarantine(Resolution previous, Models models, Recovery recovery) implements Stage {
   static final String MENTIONS = "quarantined";
   static final String PENDING = "quarantine_pending";
 
@@ -66,6 +68,9 @@ record UpdateQuarantine(Resolution previous, Recovery recovery) implements Stage
       editor.pending().forEach(editor::quarantine);
     } else if (recovery.action() == Action.RETRY) {
       editor.pending().forEach(editor::release);
+    }
+    if (recovery.action() == Action.RESOLVE || recovery.action() == Action.RETRY) {
+      editor.changed().forEach(editor::screen);
     }
   }
 
@@ -117,10 +122,27 @@ record UpdateQuarantine(Resolution previous, Recovery recovery) implements Stage
       remove(handle);
     }
 
+    /**
+     * Quarantines a mention that the model cannot read. Such a bug tends to hit many mentions, and
+     * this finds them all in one pass, where bisection would take several passes for each.
+     */
+    void screen(long handle) {
+      Model model = previous.model() == null ? null : models.load(previous.model().address());
+      Mention mention = lookup.mention(handle);
+      try {
+        var unused = model == null ? Features.of(mention) : model.summarize(mention);
+      } catch (RuntimeException | StackOverflowError e) {
+        put(handle, new Quarantined(requests, e.toString()));
+      }
+    }
+
     void quarantine(long handle) {
-      remove(handle);
       long failedAt = recovery.action() == Action.SUSPECT ? Quarantined.SUSPECT : requests;
-      Quarantined entry = new Quarantined(failedAt, recovery.error());
+      put(handle, new Quarantined(failedAt, recovery.error()));
+    }
+
+    private void put(long handle, Quarantined entry) {
+      remove(handle);
       shard.put(Tables.QUARANTINE, handle, entry.toRow());
       count(entry, 1);
     }

@@ -16,6 +16,12 @@ public record Quarantined(long failedAt, String error) {
   /** It has only failed together with other mentions, and may be innocent. */
   public static final long SUSPECT = -1;
 
+  private static final int MAX_ERROR_CHARS = 300;
+
+  public Quarantined {
+    error = error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS));
+  }
+
   /** Whether an epoch is going to try it again. */
   public boolean isPending(long retryRequests) {
     return failedAt < retryRequests;

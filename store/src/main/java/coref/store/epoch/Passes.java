@@ -166,15 +166,18 @@ final class Passes {
       }
       quarantine(share.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
       quarantineShrank |= retried;
-    } else if (!isOutOfBlames(share.kind())
-        || !blames.stream().allMatch(blame -> blame.share().keys().equals(share.keys()))) {
+    } else if (retried) {
+      // Depth first, and at least until some mention is no longer pending: each epoch makes
+      // progress.
+      if (!isOutOfBlames(share.kind()) || !quarantineShrank) {
+        bisect(share).forEach(queue::push);
+      }
+    } else if (isOutOfBlames(share.kind())
+        && blames.stream().allMatch(blame -> blame.share().keys().equals(share.keys()))) {
+      quarantine(share.as(Kind.SUSPECTED), error);
+    } else {
       // Breadth first, so that few innocent mentions are left in failing shares at the limit.
       queue.addAll(bisect(share));
-    } else if (!retried) {
-      quarantine(share.as(Kind.SUSPECTED), error);
-    } else if (!quarantineShrank) {
-      // Depth first, until some mention is no longer pending: every epoch makes progress.
-      bisect(share).forEach(queue::push);
     }
     return false;
   }
