@@ -64,7 +64,8 @@ record Dispatch(Context context, String storedUnder, boolean unsealing) implemen
           }
           return true;
         });
-    LongSortedSet again = unsealing ? Unsealing.marked(shard) : new LongRBTreeSet();
+    LongSortedSet again =
+        unsealing ? Unsealing.affordable(shard, lookup, context.settings()) : new LongRBTreeSet();
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(
           Tables.MENTIONS,

@@ -4,9 +4,11 @@ import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Members.Page;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Table;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Comparator;
@@ -75,6 +77,20 @@ final class Unsealing {
   static LongSortedSet marked(Shard shard) {
     LongSortedSet handles = new LongRBTreeSet();
     shard.scan(MARKED, (handle, row) -> handles.add(handle));
+    return handles;
+  }
+
+  /** The same, but of each entity only as much text as its home can take from all shards. */
+  static LongSortedSet affordable(Shard shard, Lookup lookup, Settings settings) {
+    long maxBytes = settings.textBytes() / shard.sharding().shards();
+    Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
+    LongSortedSet handles = new LongRBTreeSet();
+    for (long handle : marked(shard)) {
+      long entity = lookup.assignment(handle).entity();
+      if (bytes.addTo(entity, shard.get(Tables.MENTIONS, handle).length) < maxBytes) {
+        handles.add(handle);
+      }
+    }
     return handles;
   }
 

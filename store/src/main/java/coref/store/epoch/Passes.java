@@ -36,6 +36,9 @@ final class Passes {
   /** For the cut, and as many for the quarantine. */
   private static final int MAX_BLAMES = 16;
 
+  /** If a share this many times smaller still overflows, the optional work may be the cause. */
+  private static final long MAX_ORDINARY_DIVISION = 8;
+
   /** A mention is quarantined when it has failed alone so often. */
   private static final int BLAMES_ALONE = 2;
 
@@ -56,6 +59,7 @@ final class Passes {
   private final Runner runner;
   private final AttemptLog log;
   private final Deque<Share> queue = new ArrayDeque<>();
+  private int passes;
   private int failuresAtControl;
   private boolean quarantineShrank;
 
@@ -66,6 +70,7 @@ final class Passes {
 
   /** Takes the cut in at least so many passes, after any pending mentions of the quarantine. */
   void run(int passes, boolean anyPending) throws IOException {
+    this.passes = passes;
     if (anyPending) {
       queue.add(Share.of(Kind.RETRIED, KeyRange.ALL));
       takeAll();
@@ -124,26 +129,45 @@ final class Passes {
     return kind == Kind.ORDINARY || kind == Kind.CLOSING;
   }
 
-  /** A share that overflows is replaced by its halves. If it cannot be, that is a failure. */
+  /** A share that overflows is replaced by less work. If it cannot be, that is a failure. */
   private boolean runUnlessTooLarge(Share share, boolean last) throws IOException {
     try {
       runner.run(share, null, last);
       return true;
     } catch (OverflowException e) {
+      if (share.kind() == Kind.CLOSING) {
+        abandonOptionalWork(e.getMessage());
+        return true;
+      }
       if (isOutOfBlames(share.kind())) {
         throw e;
       }
-      halve(share, e).forEach(queue::push);
+      LOG.warn("epoch {} is taken in more passes: {}", log.current().epoch(), e.getMessage());
+      if (share.kind() == Kind.ORDINARY && share.every() >= MAX_ORDINARY_DIVISION * passes) {
+        queue.push(share.as(Kind.ISOLATED));
+      } else {
+        halve(share, e).forEach(queue::push);
+      }
       return false;
     }
   }
 
+  private void abandonOptionalWork(String error) throws IOException {
+    LOG.error(
+        "epoch {} fails without any mention, so its refit is given up: {}",
+        log.current().epoch(),
+        error);
+    runner.run(Share.of(Kind.ABANDONING, KeyRange.NONE), error, true);
+  }
+
   private List<Share> halve(Share share, OverflowException overflow) throws IOException {
     Census.Result census = runner.census(share);
+    if (census.items() <= 1 && share.kind() == Kind.ORDINARY) {
+      return List.of(share.as(Kind.ISOLATED));
+    }
     if (census.items() <= 1) {
       throw overflow;
     }
-    LOG.warn("epoch {} is taken in more passes: {}", log.current().epoch(), overflow.getMessage());
     return share.kind() == Kind.RETRIED ? bisect(share.within(census.keys())) : share.halves();
   }
 
@@ -153,9 +177,7 @@ final class Passes {
     String error = blames.get(blames.size() - 1).error();
     boolean retried = share.kind() == Kind.RETRIED;
     if (share.kind() == Kind.CLOSING) {
-      LOG.error(
-          "epoch {} fails without any mention, so its refit is given up", log.current().epoch());
-      runner.run(share.as(Kind.ABANDONING), error, true);
+      abandonOptionalWork(error);
       return true;
     }
     if (share.kind() == Kind.ORDINARY) {
@@ -167,8 +189,7 @@ final class Passes {
       quarantine(share.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
       quarantineShrank |= retried;
     } else if (retried) {
-      // Depth first, and at least until some mention is no longer pending: each epoch makes
-      // progress.
+      // Depth first, and at least until one mention is no longer pending: each epoch gets on.
       if (!isOutOfBlames(share.kind()) || !quarantineShrank) {
         bisect(share).forEach(queue::push);
       }

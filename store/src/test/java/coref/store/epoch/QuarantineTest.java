@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.inference.decisions.Ruling;
 import coref.inference.decisions.Tied;
 import coref.inference.rounds.Counts;
+import coref.inference.rounds.OverflowException;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Quarantined;
@@ -249,6 +250,23 @@ final class QuarantineTest {
     send(60, 200, id -> false);
     assertThat(settle().model().version()).isEqualTo(before.model().version());
     assertThat(quarantine()).isEmpty();
+  }
+
+  @Test
+  void aRefitThatOverflowsIsGivenUpWithoutHalvingTheCutDownToOneMention() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    beforeStage =
+        stage -> {
+          if (stage.contains("Survey")) {
+            throw new OverflowException("too much");
+          }
+        };
+    send(60, 200, id -> false);
+    pointer.requestRefit();
+    assertThat(publish().refit()).isNull();
+    assertThat(pointer.latest().report().totals().get("passes")).isLessThan(10);
+    assertThat(pointer.attempts().failures()).isZero();
   }
 
   @Test
