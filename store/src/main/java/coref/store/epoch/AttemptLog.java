@@ -29,6 +29,7 @@ final class AttemptLog {
 
   /** Names the epoch that is to be built next. The record of any other is forgotten. */
   void follow(long epoch) throws IOException {
+    lastFailure = null;
     if (attempts == null) {
       attempts = pointer.attempts();
       if (attempts.epoch() == epoch && attempts.running()) {
@@ -46,6 +47,7 @@ final class AttemptLog {
 
   /** An attempt is under way. If it fails now the share is blamed, unless that is null. */
   void running(Share onTrial) {
+    lastFailure = null; // The JVM throws the same OutOfMemoryError again and again.
     Attempts next = attempts.running(onTrial);
     if (!next.equals(attempts)) {
       store(next);

@@ -53,6 +53,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class QuarantineTest {
   private static final String POISON = "poison";
 
+  /** Always the same instance, as the JVM's OutOfMemoryError is. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final ArithmeticException BUG = new ArithmeticException("a planted bug");
+
   @TempDir Path folder;
   private LocalSite local;
   private EpochPointer pointer;
@@ -102,7 +106,7 @@ final class QuarantineTest {
           Tables.CHANGES,
           (handle, row) -> {
             if (POISON.equals(lookup.evidence(handle).doc())) {
-              throw new ArithmeticException("a planted bug");
+              throw BUG;
             }
             return true;
           });
