@@ -90,6 +90,7 @@ class ServeTest {
     assertThat(coref("search", "okafor", "MARIA").out).contains("Okafor", " mentions", "  f-");
 
     assertThat(inProcess("verify", export).exit).isZero();
+    assertFails(coref("restore", export), 1, "The service is not empty");
     List<String> lines = Files.readAllLines(assignments);
     Files.write(assignments, lines.subList(1, lines.size()));
     assertThat(inProcess("verify", export).exit).isEqualTo(1);
@@ -166,6 +167,20 @@ class ServeTest {
     new LocalCluster(cluster).plan(new NodeOptions().plan(3, Optional.empty()));
     assertFails(
         inProcess("cluster", "up", "--dir", cluster, "--shards", 24), 2, cluster + " has 12");
+  }
+
+  @Test
+  void aNodeRefusesAFolderThatANewerVersionHasUsed() throws Exception {
+    Path cluster = folder.resolve("cluster");
+    new LocalCluster(cluster).plan(new NodeOptions().plan(3, Optional.empty()));
+    Path node = Files.createDirectories(cluster.resolve("node0"));
+    Files.writeString(
+        node.resolve("format"), "{\"record\":99,\"tables\":1,\"model\":1,\"more\":0}");
+    token = "";
+
+    assertFails(
+        run("node", "--config", cluster.resolve("node0.json")), 1, "newer version of coref");
+    assertThat(node.resolve("bookie")).doesNotExist();
   }
 
   @Test

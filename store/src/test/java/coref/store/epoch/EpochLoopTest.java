@@ -338,6 +338,24 @@ final class EpochLoopTest {
     assertThat(storedBlobs()).isEqualTo(blobsOf(successors));
   }
 
+  @Test
+  void theUploadsOfARestoreOutlastFailedAttemptsAndGoOnceTheServiceIsNotEmpty() throws Exception {
+    long upload = local.storage.blobs().write(new byte[1], Blobs.STAGED);
+    Collector collector = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    Manifest empty =
+        new Manifest(
+            1, 0, Cut.EMPTY, Resolution.EMPTY, pointer().latest().segments(), EpochReport.NONE);
+    pointer().publish(empty);
+    collector.saw(empty);
+    collector.discardAttempts();
+    collector.collect();
+    assertThat(storedBlobs()).contains(upload);
+
+    collector.saw(publish("a"));
+    collector.collect();
+    assertThat(storedBlobs()).doesNotContain(upload);
+  }
+
   private Set<Long> storedBlobs() throws IOException {
     return local.storage.blobs().list().stream().map(Blobs.Listed::id).collect(Collectors.toSet());
   }
