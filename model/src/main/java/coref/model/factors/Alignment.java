@@ -1,7 +1,8 @@
 package coref.model.factors;
 
-import coref.model.factors.Wording.Form;
+import coref.model.features.Name.Shape;
 import coref.model.features.Nicknames;
+import coref.model.features.Words;
 
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
@@ -10,6 +11,9 @@ final class Alignment {
 
   /** The odds against a company's name being cut short. */
   private static final int SHORTENED = Value.units(2);
+
+  /** What one letter tells. Two words that differ prove no more than their common letters. */
+  private static final int LETTER = Value.units(2);
 
   /** The share of one description that the other must have, to be a form of it. */
   private static final double COVERED = 0.4;
@@ -27,6 +31,10 @@ final class Alignment {
 
   private int looseInLeader;
   private int doubt;
+
+  /** What a company's name pays for the words that it lacks. */
+  private int dropped;
+
   private Relation relation = Relation.PART;
 
   private Alignment(Wording name, Wording leader, Vocabulary vocabulary) {
@@ -73,7 +81,7 @@ final class Alignment {
       return pairs.link(pairs.leftoverOfPersons());
     }
     boolean described =
-        (name.form == Form.DESCRIPTIVE || leader.form == Form.DESCRIPTIVE)
+        (name.shape == Shape.DESCRIPTIVE || leader.shape == Shape.DESCRIPTIVE)
             && !name.isComplete()
             && !leader.isComplete();
     return described ? pairs.linkOfDescriptions() : pairs.link(pairs.leftoverOfCompanies());
@@ -87,9 +95,7 @@ final class Alignment {
         Math.max(
             inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
     int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
-    return Link.of(
-        covered < COVERED ? Relation.CONFLICT : Relation.PART,
-        Math.max(0, (int) (shared * covered) - doubt / 2));
+    return Link.of(covered < COVERED ? Relation.CONFLICT : Relation.PART, (int) (shared * covered));
   }
 
   private int link(Relation leftover) {
@@ -101,7 +107,17 @@ final class Alignment {
       return Link.of(Relation.TYPO, whole);
     }
     int paired = Math.min(name.weightWithout(looseInName), leader.weightWithout(looseInLeader));
-    return Link.of(relation.worse(leftover), Math.max(0, Math.min(whole, paired - doubt)));
+    int evidence = Math.min(dropped > 0 ? whole - dropped - doubt : whole, paired - doubt);
+    Relation worst = relation.worse(leftover);
+    boolean ofRelatives = worst == Relation.VARIANT || worst == Relation.CONFLICT;
+    int link = Link.of(worst, evidence);
+    return ofRelatives && !(person && shareGivenName()) ? Link.ofRelatives(link) : link;
+  }
+
+  /** Whether both first words are paired, or all words of one name. Relatives' seldom are. */
+  private boolean shareGivenName() {
+    return relation != Relation.VARIANT
+        && (((looseInName | looseInLeader) & 1) == 0 || looseInName == 0 || looseInLeader == 0);
   }
 
   /** Middle names come and go. A first or last name that the other lacks tells more. */
@@ -129,11 +145,31 @@ final class Alignment {
     if (looseInName == 0 && looseInLeader == 0) {
       return name.isComplete() && !leader.isComplete() ? Relation.REFINEMENT : Relation.PART;
     }
-    if ((looseInName == 0 ? name : leader).isComplete()) {
+    return looseInName == 0
+        ? shortened(name, leader, looseInLeader, Relation.PART)
+        : shortened(leader, name, looseInName, Relation.REFINEMENT);
+  }
+
+  /**
+   * The words that one name lacks cost their rarity, so the corpus's boilerplate is cheap. At the
+   * end, where names are cut short, they cost half. A number tells two of a series apart.
+   */
+  private Relation shortened(Wording shorter, Wording longer, int loose, Relation ifHarmless) {
+    boolean atEnd =
+        Integer.bitCount(loose) + Integer.numberOfTrailingZeros(loose) == longer.words.length;
+    boolean harmless = !shorter.isComplete() || (atEnd && longer.shape == Shape.CONTINUED);
+    double rarest = 0;
+    for (int rest = loose; rest != 0 && harmless; rest &= rest - 1) {
+      String word = longer.words[Integer.numberOfTrailingZeros(rest)];
+      harmless = !Words.hasDigit(word);
+      rarest = Math.max(rarest, vocabulary.rarity(word));
+    }
+    if (!harmless) {
       return Relation.VARIANT;
     }
     doubt += SHORTENED;
-    return looseInName == 0 ? Relation.PART : Relation.REFINEMENT;
+    dropped = Value.units(atEnd ? rarest / 2 : rarest);
+    return ifHarmless;
   }
 
   private static boolean isLastLoose(Wording value, int loose) {
@@ -190,9 +226,7 @@ final class Alignment {
         int j = Integer.numberOfTrailingZeros(rest);
         Relation likeness = mayPair(i, j) ? likeness(i, j) : null;
         if (likeness != null) {
-          int doubtful =
-              likeness == Relation.TYPOS ? 2 * SLIP : likeness.isNoise() ? SLIP : SLIP / 2;
-          doubt += Math.max(0, doubtful - Math.abs(name.weights[i] - leader.weights[j]));
+          doubt += doubtOf(i, j, likeness);
           // The relation's cost pays for one word's slip only.
           doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;
           relation = relation.worse(likeness);
@@ -203,11 +237,24 @@ final class Alignment {
     }
   }
 
+  /** How much less two similar words prove than the lighter would if they were equal. */
+  private int doubtOf(int i, int j, Relation likeness) {
+    int slips = likeness == Relation.TYPOS ? 2 : likeness == Relation.TYPO ? 1 : 0;
+    int doubtful = likeness.isNoise() ? Math.max(1, slips) * SLIP : SLIP / 2;
+    int letters = Math.min(name.words[i].length(), leader.words[j].length()) - slips;
+    // A company's word may be any run of letters, and a person's is one of a stock of names.
+    int beyondLetters =
+        person ? 0 : Math.min(name.weights[i], leader.weights[j]) - LETTER * letters;
+    return Math.max(
+        0, Math.max(beyondLetters, doubtful - Math.abs(name.weights[i] - leader.weights[j])));
+  }
+
   /** Null if the two words are unlike. What the corpus says of them overrules their letters. */
   private Relation likeness(int i, int j) {
     String word = name.words[i];
     String other = leader.words[j];
     Relation byLetters = mayResemble(i, j) ? Likeness.of(word, other, person) : null;
+    byLetters = byLetters == null ? Likeness.withoutArticle(word, other) : byLetters;
     if (!person || word.length() == 1 || other.length() == 1) {
       return byLetters;
     }
@@ -215,10 +262,12 @@ final class Alignment {
       return vocabulary.areAliases(word, other) ? Relation.SPELLING : null;
     }
     boolean distinct =
-        vocabulary.areDistinct(word, other)
-            && !vocabulary.areAliases(word, other)
-            && !Nicknames.related(word, other);
-    return distinct ? Relation.LOOKALIKE : byLetters;
+        byLetters.isNoise()
+            ? vocabulary.areDistinct(word, other)
+            : vocabulary.isCommon(word.length() < other.length() ? word : other);
+    return distinct && !vocabulary.areAliases(word, other) && !Nicknames.related(word, other)
+        ? Relation.LOOKALIKE
+        : byLetters;
   }
 
   /** Rules most pairs of words out by their letters alone, which is much faster. */

@@ -1,6 +1,7 @@
 package coref.model.factors;
 
 import coref.model.features.Nicknames;
+import coref.model.features.Romanization;
 import coref.model.features.Typos;
 import coref.model.features.Words;
 
@@ -26,13 +27,47 @@ final class Likeness {
     if (person && initial && Nicknames.mayBeginWith(longer, shorter.charAt(0))) {
       return Relation.VARIANT;
     }
-    return misspelling(shorter, longer, person);
+    if (person && !initial && Romanization.lacksVowels(shorter) && soundAlike(shorter, longer)) {
+      return Relation.SPELLING;
+    }
+    Relation misspelling = misspelling(shorter, longer, person);
+    boolean mayBeRomanized = misspelling == null && shorter.length() >= (person ? 2 : 5);
+    return mayBeRomanized && areRomanizations(shorter, longer) ? Relation.TYPOS : misspelling;
+  }
+
+  /** Of two words of which just one has an article joined to it: Alhassan and Hasan. Or null. */
+  static Relation withoutArticle(String word, String other) {
+    String bare = Romanization.withoutArticle(word);
+    String otherBare = Romanization.withoutArticle(other);
+    if ((bare.length() < word.length()) == (otherBare.length() < other.length())) {
+      return null;
+    }
+    return bare.equals(otherBare)
+        ? Relation.SPELLING
+        : soundAlike(bare, otherBare) ? Relation.TYPOS : null;
+  }
+
+  /** Whether they have the same consonants, and at least two. */
+  private static boolean soundAlike(String one, String other) {
+    long sound = Words.sound(one);
+    return sound > Byte.MAX_VALUE && sound == Words.sound(other);
+  }
+
+  /** Whether they are the same once folded, but for one slip in five letters. */
+  private static boolean areRomanizations(String word, String other) {
+    String one = Romanization.fold(word);
+    String two = Romanization.fold(other);
+    int most = Math.min(2, Math.min(one.length(), two.length()) / 5);
+    return Typos.between(one, two, most) <= most;
   }
 
   private static Relation misspelling(String shorter, String longer, boolean person) {
     boolean soundAlike = longer.length() > 4 && Words.sound(shorter) == Words.sound(longer);
     int most = longer.length() < 3 ? 0 : longer.length() < 6 ? 1 : 2;
     int slips = Typos.between(shorter, longer, most);
+    if (!person && shorter.length() > 5 && longer.startsWith(shorter)) {
+      return Relation.SPELLING; // A plural, or another language's ending.
+    }
     // The ending is what tells Daniela from Daniel and Maria from Mario.
     if (soundAlike && ending(shorter) == ending(longer) && (slips == 1 || longer.length() > 5)) {
       return Relation.SPELLING;

@@ -2,25 +2,35 @@ package coref.model.factors;
 
 /**
  * What one value says about being a form of another. A search makes tens of millions of links, so
- * each is eighteen bits of an int: its {@link Relation}; the worst relation on the way from the
- * other value to the commonest one; and the evidence that the two have in common, in {@link
- * Value#UNIT}s.
+ * each is nineteen bits of an int: its {@link Relation}; the worst relation on the way from the
+ * other value to the commonest one; whether relatives have as much in common; and the evidence that
+ * the two have in common, in {@link Value#UNIT}s.
  */
 final class Link {
-  static final int BITS = 18;
+  static final int BITS = 19;
 
   /** Of the commonest value, which needs none. */
   static final int NONE = (1 << BITS) - 1;
 
   static final int CONFLICT = of(Relation.CONFLICT, 0);
 
+  private static final int OF_RELATIVES = 1 << 8;
   private static final int MOST_EVIDENCE = 1022;
   private static final Relation[] RELATIONS = Relation.values();
 
   private Link() {}
 
   static int of(Relation relation, int evidence) {
-    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 8 | relation.ordinal();
+    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 9 | relation.ordinal();
+  }
+
+  /** The same link, where all that the values have in common is what relatives would. */
+  static int ofRelatives(int link) {
+    return link | OF_RELATIVES;
+  }
+
+  static boolean isOfRelatives(int link) {
+    return (link & OF_RELATIVES) != 0;
   }
 
   static Relation relation(int link) {
@@ -36,7 +46,7 @@ final class Link {
   }
 
   static int evidence(int link) {
-    return link >> 8;
+    return link >> 9;
   }
 
   /** Whether it leads to the commonest value by way of a rivalry. */

@@ -1,6 +1,7 @@
 package coref.model.factors;
 
 import coref.model.Hashes;
+import coref.model.features.Name.Shape;
 import java.util.List;
 
 /** The tokens under which {@link Rarities} lists the values of traits. */
@@ -14,7 +15,8 @@ public final class Marks {
   /** The values of all fields together, as {@link coref.model.features.Field#anywhere} has them. */
   public static final String ANYWHERE = "\0anywhere";
 
-  private static final List<String> DATES = List.of("\0year", "\0month", "\0day");
+  /** Listed if the companies' names are mostly {@linkplain Shape#DESCRIPTIVE descriptions}. */
+  public static final long DESCRIPTIONS = Hashes.of("\0descriptions");
 
   /** Lists by how much a family name foretells a given name, since both tell of one origin. */
   public static final long ORIGIN = Hashes.of("\0origin");
@@ -44,9 +46,19 @@ public final class Marks {
     return Hashes.of(ANY_SERIES, (long) code.length() << 16 | beginning);
   }
 
-  /** The key for a date of this precision. */
-  public static String dateKey(String digits) {
-    return DATES.get(digits.length() / 2 - 2);
+  /** A date's year if the length is 4; for 6 and 8, what follows the year up to that length. */
+  public static String datePart(String digits, int length) {
+    return length == 4 ? digits.substring(0, 4) : "-" + digits.substring(4, length);
+  }
+
+  /** Lists the rarity of a {@link #datePart}. */
+  public static long date(String part) {
+    return Hashes.of(1, Hashes.of(part));
+  }
+
+  /** Listed if the date stands for "unknown". */
+  public static long placeholder(String digits) {
+    return Hashes.of(2, Hashes.of(digits));
   }
 
   /** A company's words, or a person's first and last name in either order. */

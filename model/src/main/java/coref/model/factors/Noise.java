@@ -30,6 +30,9 @@ public record Noise(
   /** A value with this share of the mentions is no accident. */
   private static final double NO_ACCIDENT = 0.25;
 
+  /** How many unrelated values an entity may have in equal shares, as after renamings. */
+  private static final int MAX_RIVALS = 4;
+
   /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
   private static final long PROVEN = 1 << 18;
 
@@ -39,7 +42,7 @@ public record Noise(
   /** What a value's first mention earns. */
   long score(int link) {
     Relation relation = Link.relation(link);
-    long perNat = relation == Relation.CONFLICT || relation == Relation.VARIANT ? kept : Model.NAT;
+    long perNat = Link.isOfRelatives(link) ? kept : Model.NAT;
     return Link.evidence(link) * perNat / Value.PER_NAT
         - first[relation.ordinal()]
         - again[Link.inherited(link).ordinal()];
@@ -50,10 +53,13 @@ public record Noise(
     if (count == 0) {
       return 0;
     }
-    long repeats = (count - 1) * value.weight * Value.UNIT + proof(value, count);
-    return link == Link.NONE
-        ? repeats
-        : repeats + score(link) - (count - 1) * again[Link.worst(link).ordinal()];
+    long repeats =
+        (count - 1) * value.weight * Value.UNIT + (Link.dissents(link) ? 0 : proof(value, count));
+    if (link == Link.NONE) {
+      return repeats;
+    }
+    long rivalry = Link.relation(link).isRivalry() ? Math.round(fullRivalry(link, count)) : 0;
+    return repeats + score(link) - (count - 1) * again[Link.worst(link).ordinal()] - rivalry;
   }
 
   /** What two sets gain by a merge if all their mentions give one value. */
@@ -65,22 +71,39 @@ public record Noise(
   }
 
   /**
-   * A large entity may repeat a typo, but not in a quarter of its mentions. The cost grows with the
-   * root of the count, as do the values that two relatives come to share.
+   * What a leader pays for repeating a slip. A large entity may do that, but not in a quarter of
+   * its mentions. A rival value has paid in its {@link #term}, in full however large the entity is.
    */
   long rivalry(int link, long count, long mentions) {
-    if (link == Link.NONE || count == 1) {
+    if (link == Link.NONE || count == 1 || Link.relation(link).isRivalry()) {
       return 0;
     }
-    double share = Math.min(1, count / (NO_ACCIDENT * mentions));
-    return Math.round(
-        rivalry[Link.relation(link).ordinal()] * (Math.sqrt((double) count) - 1) * share);
+    return Math.round(fullRivalry(link, count) * Math.min(1, count / (NO_ACCIDENT * mentions)));
+  }
+
+  /** It grows with the root of the count, as do the values that two relatives come to share. */
+  private double fullRivalry(int link, long count) {
+    return rivalry[Link.relation(link).ordinal()] * (Math.sqrt((double) count) - 1);
+  }
+
+  /**
+   * What an entity pays if its mentions fall into more rival groups than it may have. Among k equal
+   * groups, the {@link #proof} of a shared identifier earns each mention log k. This takes twice
+   * that back, so that no value can hold many unrelated names together, at any size.
+   */
+  long discord(long dissent, long mentions) {
+    long allowed = MAX_RIVALS * Math.max(1, mentions - dissent);
+    if (mentions <= allowed) {
+      return 0;
+    }
+    double excess = StrictMath.log((double) mentions / allowed);
+    return Math.round(2 * excess * mentions * again[Relation.CONFLICT.ordinal()]);
   }
 
   /**
    * An identifier that both sides of a merge repeat is no typo. This makes the merge gain more as
-   * they grow, so that it can pay for the rivalry of a former name. It is not for a stand-in that
-   * many entities were seen to have, which would draw them all together.
+   * they grow, so that it pays for every repeat of another name. It is not for a stand-in that many
+   * entities were seen to have, which would draw them all together.
    */
   private long proof(Value value, long count) {
     if (proof == 0 || count == 1 || (long) value.weight * Value.UNIT <= unique) {

@@ -39,6 +39,10 @@ public final class Rarities {
     return entry == 0 ? unlisted : (double) (entry & UNITS) / Value.PER_NAT;
   }
 
+  public boolean has(long token) {
+    return cells[cellOf(token)] != 0;
+  }
+
   private int cellOf(long token) {
     int cell = (int) (token >>> UNIT_BITS) & (cells.length - 1);
     while (cells[cell] != 0 && (cells[cell] ^ token) >>> UNIT_BITS != 0) {

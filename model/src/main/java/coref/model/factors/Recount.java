@@ -59,7 +59,7 @@ final class Recount {
       rivalry += noise.rivalry(links[row], after[row], total);
     }
     addUp(slot, anew);
-    return terms - rivalry;
+    return terms - rivalry - noise.discord(dissent, total);
   }
 
   private void count(Slot slot, Slot other, int sign, int first) {

@@ -268,7 +268,7 @@ public final class Slot {
       terms += noise.term(value(i), link(i), count(i));
       dissent += Link.dissents(link(i)) ? count(i) : 0;
     }
-    score = terms;
+    score = terms - noise.discord(dissent, mentions);
     for (int rank = 1; rank < ballot.leaders; rank++) {
       score -= noise.rivalry(link(rank), count(rank), mentions);
     }

@@ -1,9 +1,9 @@
 package coref.model.factors;
 
-import coref.model.factors.Wording.Form;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import coref.model.features.Name;
+import coref.model.features.Name.Shape;
 import java.util.List;
 
 /** Weighs a mention's name, birth date and identifier. All reckoning here is in nats. */
@@ -19,6 +19,11 @@ public final class TraitValues {
 
   /** Keeps a word that every entity has from dividing by zero. */
   private static final double LEAST = 0.01;
+
+  /** There are only so many years in a lifetime, and months and days in a year. */
+  private static final double[] DATE_PARTS = {
+    StrictMath.log(120), StrictMath.log(12), StrictMath.log(365)
+  };
 
   private TraitValues() {}
 
@@ -90,7 +95,7 @@ public final class TraitValues {
       nats[0] *= scale;
       nats[last] *= scale;
     }
-    return name(words, nats, weights.unique() + SUREST + 1, Form.PLAIN, alias);
+    return name(words, nats, weights.unique() + SUREST + 1, Shape.PLAIN, alias);
   }
 
   /** The words share the whole's rarity, most of it going to the rarest. */
@@ -98,9 +103,10 @@ public final class TraitValues {
     List<String> words = name.words();
     double whole = weights.rarities().get(Marks.wholeName(words, false), byWords(words, weights));
     double[] nats = rarities(words, weights);
-    if (name.descriptive()) {
+    if (name.shape() == Shape.DESCRIPTIVE
+        || (name.mayBeDescriptive() && weights.rarities().has(Marks.DESCRIPTIONS))) {
       // Its rarest words are its least steady ones, so each keeps its own.
-      return name(words, nats, whole, Form.DESCRIPTIVE, alias);
+      return name(words, nats, whole, Shape.DESCRIPTIVE, alias);
     }
     double squares = 0;
     for (double rarity : nats) {
@@ -109,7 +115,7 @@ public final class TraitValues {
     for (int i = 0; i < nats.length; i++) {
       nats[i] *= nats[i] * whole / squares;
     }
-    return name(words, nats, whole, name.qualifier() == null ? Form.PLAIN : Form.COMPLETE, alias);
+    return name(words, nats, whole, name.shape(), alias);
   }
 
   private static double[] rarities(List<String> words, Weights weights) {
@@ -121,7 +127,7 @@ public final class TraitValues {
   }
 
   private static Wording name(
-      List<String> words, double[] nats, double most, Form form, Wording alias) {
+      List<String> words, double[] nats, double most, Shape shape, Wording alias) {
     int[] units = new int[nats.length];
     int sum = 0;
     for (int i = 0; i < nats.length; i++) {
@@ -129,13 +135,23 @@ public final class TraitValues {
       sum += units[i];
     }
     return new Wording(
-        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), form, alias);
+        words.toArray(new String[0]), units, Math.min(sum, Value.units(most)), shape, alias);
   }
 
+  /** Null for a placeholder. The year and the day of the year are independent. */
   private static Value date(String digits, Weights weights) {
-    // A lifetime has only so many years, months and days, however few the fit saw.
-    double evenly = digits.length() == 4 ? 5 : digits.length() == 6 ? 7.5 : 11;
-    return code(digits, Math.min(evenly, rarity(Marks.dateKey(digits), digits, weights)), 0);
+    Rarities rarities = weights.rarities();
+    if (rarities.has(Marks.placeholder(digits))) {
+      return null;
+    }
+    double nats = datePart(digits, 4, rarities);
+    return code(
+        digits, nats + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), rarities)), 0);
+  }
+
+  private static double datePart(String digits, int length, Rarities rarities) {
+    double evenly = DATE_PARTS[length / 2 - 2];
+    return Math.min(evenly, rarities.get(Marks.date(Marks.datePart(digits, length)), evenly));
   }
 
   private static Value identifier(String code, Weights weights) {

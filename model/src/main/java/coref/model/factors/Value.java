@@ -58,7 +58,7 @@ public final class Value implements Comparable<Value> {
     }
     Wording heavy = wording();
     int[] lighter = Arrays.stream(heavy.weights).map(units -> units * most / weight).toArray();
-    return of(new Wording(heavy.words, lighter, most, heavy.form, heavy.alias));
+    return of(new Wording(heavy.words, lighter, most, heavy.shape, heavy.alias));
   }
 
   Wording wording() {

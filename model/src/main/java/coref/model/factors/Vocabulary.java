@@ -12,6 +12,9 @@ import coref.model.Hashes;
  * @param table nats, by {@link #word} and by {@link #pair}
  */
 public record Vocabulary(boolean person, Rarities table) {
+  /** The key of the rarity of all words that are not listed. */
+  public static final long OTHER_WORDS = Hashes.of("\0other words");
+
   private static final double UNLISTED = -1;
 
   /** In nats: any one slip for a word is at least this much rarer than the word. */
@@ -39,8 +42,18 @@ public record Vocabulary(boolean person, Rarities table) {
     return second != UNLISTED && Math.abs(first - second) < SLIP_RARITY;
   }
 
+  /** Whether several entities have the word in their usual name. */
+  boolean isCommon(String word) {
+    return table.has(word(word));
+  }
+
+  /** In nats. */
+  double rarity(String word) {
+    return table.get(word(word), table.get(OTHER_WORDS, 0));
+  }
+
   boolean areAliases(String one, String other) {
-    return table.get(pair(one, other), UNLISTED) != UNLISTED;
+    return table.has(pair(one, other));
   }
 
   void writeTo(ByteWriter out) {

@@ -2,6 +2,7 @@ package coref.model.factors;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import coref.model.features.Name.Shape;
 import coref.model.features.Nicknames;
 import java.util.Arrays;
 
@@ -9,7 +10,7 @@ import java.util.Arrays;
  * The words of a {@link Value} and their weights, and how they are packed.
  *
  * <pre>
- * two bytes  the weight of the whole, times four, plus its {@link Form}
+ * two bytes  the weight of the whole, times four, plus its {@link Shape}
  * each word  how many bytes its characters take; those; its weight in one byte
  * if it has an alias, a zero and then that
  * </pre>
@@ -25,16 +26,7 @@ final class Wording {
   private static final int LONGEST = 127;
   private static final int HEAVIEST = 255;
 
-  /** How exact a company's name claims to be. */
-  enum Form {
-    PLAIN,
-    /** A legal form came with it. */
-    COMPLETE,
-    /** See {@link coref.model.features.Name#descriptive}. */
-    DESCRIPTIVE
-  }
-
-  private static final Form[] FORMS = Form.values();
+  private static final Shape[] SHAPES = Shape.values();
 
   final String[] words;
 
@@ -44,7 +36,7 @@ final class Wording {
   /** Of the whole, which may be less than its words' sum. */
   final int weight;
 
-  final Form form;
+  final Shape shape;
 
   /** The next of the other names that the mention declares, or null. */
   final Wording alias;
@@ -52,7 +44,7 @@ final class Wording {
   private int[] letters;
 
   /** Takes the arrays over, and cuts down what would not fit when packed. */
-  Wording(String[] words, int[] weights, int weight, Form form, Wording alias) {
+  Wording(String[] words, int[] weights, int weight, Shape shape, Wording alias) {
     for (int i = 0; i < words.length; i++) {
       words[i] = words[i].length() > LONGEST ? words[i].substring(0, LONGEST) : words[i];
       weights[i] = Math.max(0, Math.min(HEAVIEST, weights[i]));
@@ -60,17 +52,17 @@ final class Wording {
     this.words = words;
     this.weights = weights;
     this.weight = Math.max(0, weight);
-    this.form = form;
+    this.shape = shape;
     this.alias = alias;
   }
 
   /** A single code, with what it weighs, and what a near one has in common with it. */
   Wording(String code, int weight, int near) {
-    this(new String[] {code}, new int[] {near}, weight, Form.PLAIN, null);
+    this(new String[] {code}, new int[] {near}, weight, Shape.PLAIN, null);
   }
 
   boolean isComplete() {
-    return form == Form.COMPLETE;
+    return shape == Shape.COMPLETE || shape == Shape.CONTINUED;
   }
 
   String first() {
@@ -124,7 +116,7 @@ final class Wording {
   byte[] pack() {
     byte[] packed = new byte[HEADER + length() + 2 * words.length];
     packed[0] = (byte) (weight >> 6);
-    packed[1] = (byte) (weight << 2 | form.ordinal());
+    packed[1] = (byte) (weight << 2 | shape.ordinal());
     int at = HEADER;
     for (int w = 0; w < words.length; w++) {
       String word = words[w];
@@ -168,7 +160,7 @@ final class Wording {
     }
     Wording alias =
         at == packed.length ? null : unpack(Arrays.copyOfRange(packed, at + 1, packed.length));
-    return new Wording(words, weights, weight(packed), FORMS[packed[1] & 3], alias);
+    return new Wording(words, weights, weight(packed), SHAPES[packed[1] & 3], alias);
   }
 
   static int weight(byte[] packed) {

@@ -82,7 +82,7 @@ final class DeclaredNames {
     if (maiden && name.words().size() == 1) {
       List<String> words = new ArrayList<>(main.words());
       words.set(words.size() - 1, name.words().get(0));
-      name = new Name(words, null, null, false);
+      name = new Name(words, null, null, main.shape());
     }
     if (!name.words().equals(main.words())) {
       names.add(name);

@@ -18,19 +18,33 @@ import java.util.stream.IntStream;
  * @param words at least one; of a person, the family name last as far as the spelling shows
  * @param qualifier a person's generation or a company's legal form, or null
  * @param gender what a title tells, or null
- * @param descriptive whether it lists a unit, an institution and a place, as an affiliation does,
- *     and has no legal form. Each writer of such a name adds and drops parts
  */
-public record Name(List<String> words, String qualifier, String gender, boolean descriptive) {
+public record Name(List<String> words, String qualifier, String gender, Shape shape) {
+  /** How exact a company's name claims to be. */
+  public enum Shape {
+    /** It has no legal form, and may be cut short. Also that of all persons' names. */
+    PLAIN,
+    /** It begins or ends with its legal form, so that nothing is left out. */
+    COMPLETE,
+    /** It goes on after its legal form, with a town or a division. */
+    CONTINUED,
+    /** It lists a unit, an institution and a place, and each writer adds and drops some. */
+    DESCRIPTIVE
+  }
+
   /** More words than this are ignored. */
   public static final int MOST_WORDS = 24;
 
-  /** Fewer words are a name that is turned round, or has its town after it. */
-  private static final int MIN_DESCRIPTION = 4;
+  /** Fewer words are a name, perhaps with its town after it. */
+  private static final int MIN_DESCRIPTION = 5;
 
   /** Up to four words in capitals, the last no mere initials, before one that is not. */
   private static final Pattern CAPITALS_FIRST =
       Pattern.compile("(?:[^a-z .]{2,} ){0,3}[^a-z .]{3,} (?=[^a-z ][a-z])");
+
+  /** The article after "abd" ends in l, or doubles the next letter. Abdullah stays one word. */
+  private static final Pattern ABD =
+      Pattern.compile("abd[aeiou]{1,2}(?:l(?!l?ah?$|lh$)|([rsz])(?=\\1|$))([a-z]{3,})?");
 
   private static final List<String> USUAL_FORMS =
       List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
@@ -59,6 +73,11 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
     return words.get(person ? words.size() - 1 : 0);
   }
 
+  /** Whether a company's name is long and has no legal form. */
+  public boolean mayBeDescriptive() {
+    return qualifier == null && words.size() >= MIN_DESCRIPTION;
+  }
+
   static Name ofPerson(String text) {
     List<String> all = givenFirst(text);
     List<String> words = new ArrayList<>();
@@ -74,10 +93,24 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
       } else if ((i > 0 || text.indexOf(',') >= 0) && GENERATIONS.containsKey(word)) {
         generation = GENERATIONS.get(word);
       } else if (last || words.isEmpty() || !PARTICLES.containsKey(word)) {
-        words.add(word);
+        addSplittingAbd(word, words);
       }
     }
-    return new Name(orElse(words, text), generation, gender, false);
+    return new Name(orElse(words, text), generation, gender, Shape.PLAIN);
+  }
+
+  /** Abdurrahman, Abdel Rahman and Abd al-Rahman all become "abd rahman". */
+  private static void addSplittingAbd(String word, List<String> words) {
+    Matcher abd =
+        word.startsWith("abd") && words.size() < MOST_WORDS - 1 ? ABD.matcher(word) : null;
+    if (abd == null || !abd.matches()) {
+      words.add(word);
+      return;
+    }
+    words.add("abd");
+    if (abd.group(2) != null) {
+      words.add(abd.group(2));
+    }
   }
 
   private static List<String> givenFirst(String text) {
@@ -119,9 +152,8 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
     Name before = comma < 0 ? null : ofCompanyWords(text.substring(0, comma));
     if (before == null || before.qualifier == null) {
       Name whole = withoutRemark(text);
-      boolean listsParts =
-          before != null && whole.qualifier == null && whole.words.size() >= MIN_DESCRIPTION;
-      return listsParts ? new Name(whole.words, null, null, true) : whole;
+      boolean listsParts = comma < text.lastIndexOf(',') && whole.mayBeDescriptive();
+      return listsParts ? new Name(whole.words, null, null, Shape.DESCRIPTIVE) : whole;
     }
     return before;
   }
@@ -147,6 +179,7 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
     List<String> all = joinLetters(Words.of(text, MOST_WORDS));
     List<String> words = new ArrayList<>();
     String form = null;
+    int beforeForm = 0;
     for (int i = 0; i < all.size(); i++) {
       String word = all.get(i);
       List<String> phrase = phraseAt(all, i);
@@ -157,11 +190,14 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
       word = i > 0 && i == all.size() - 1 ? mendForm(word) : word;
       if (phrase != null || isForm(word, i == 0, i == all.size() - 1)) {
         form = FORMS.get(word);
+        beforeForm = words.size();
       } else if (!FILLERS.containsKey(word)) {
         words.add(ABBREVIATIONS.getOrDefault(word, word));
       }
     }
-    return new Name(orElse(words, text), form, null, false);
+    boolean continued = beforeForm > 0 && beforeForm < words.size();
+    Shape shape = form == null ? Shape.PLAIN : continued ? Shape.CONTINUED : Shape.COMPLETE;
+    return new Name(orElse(words, text), form, null, shape);
   }
 
   /** "SAS Institute" begins with a name, and "OOO Vostok" with a form. */
@@ -209,7 +245,7 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
     return word;
   }
 
-  /** "N. V." is "NV". */
+  /** "N. V." is "NV", and "D.S.M. N.V." is "DSM NV". */
   private static List<String> joinLetters(List<String> words) {
     List<String> joined = new ArrayList<>();
     boolean inRun = false;
@@ -217,6 +253,12 @@ public record Name(List<String> words, String qualifier, String gender, boolean 
       boolean letter = word.length() == 1 && !Words.hasDigit(word);
       joined.add(letter && inRun ? joined.remove(joined.size() - 1) + word : word);
       inRun = letter;
+    }
+    String last = inRun ? joined.get(joined.size() - 1) : "";
+    int form = last.length() - 2;
+    if (form > 2 && !FORMS.containsKey(last) && isForm(last.substring(form), false, false)) {
+      joined.set(joined.size() - 1, last.substring(0, form));
+      joined.add(last.substring(form));
     }
     return joined;
   }

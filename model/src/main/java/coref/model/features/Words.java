@@ -41,6 +41,11 @@ public final class Words {
     for (int i = 0; i < word.length(); i++) {
       char c = word.charAt(i);
       char sound = isDigit(c) ? (char) (c - '0' + 'A') : SOUNDS.charAt(c - 'a');
+      if (c == 'x' && i > 0 && last != 'k') {
+        code = code * 131 + 'k';
+      } else if (c == 'p' && word.startsWith("h", i + 1)) {
+        sound = 'f';
+      }
       if (sound != '0' && (sound != last || isDigit(c))) {
         code = code * 131 + sound;
       }

@@ -99,10 +99,6 @@ final class Census {
     if (person) {
       count(Marks.INITIAL, features.name().words().get(0).substring(0, 1), entity);
     }
-    String date = features.birthDate();
-    for (int length = 4; date != null && length <= date.length(); length += 2) {
-      count(Marks.dateKey(date.substring(0, length)), date.substring(0, length), entity);
-    }
     if (features.identifier() != null) {
       count(Marks.IDENTIFIER, features.identifier(), entity);
     }

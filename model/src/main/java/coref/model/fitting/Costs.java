@@ -36,7 +36,6 @@ final class Costs {
   /** A legal form tells less still: companies change theirs, and clerks guess. */
   private static final double LEGAL_FORM = 0.22;
 
-  private static final double PROOF = 4;
   private static final int MENTIONS_TO_WEIGH = 2000;
 
   private final Weights weights;
@@ -76,8 +75,12 @@ final class Costs {
     unproven = Fit.lack(coded / count);
   }
 
-  /** The rates are by relation. */
-  Noise of(Trait trait, double[] rates) {
+  /**
+   * @param rates by relation
+   * @param nameConflict as a score: each repeat of an unrelated name, which an identifier can pay
+   *     for
+   */
+  Noise of(Trait trait, double[] rates, long nameConflict) {
     long[] first = new long[rates.length];
     long[] again = new long[rates.length];
     long[] rivalry = new long[rates.length];
@@ -86,21 +89,22 @@ final class Costs {
       int r = relation.ordinal();
       double cost = importance * (-StrictMath.log(rates[r]) + surcharge(relation));
       double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
-      double conflict = AGAIN * Math.max(repeat, importance * byChance);
       first[r] = Fit.score(cost);
+      double conflict = AGAIN * Math.max(repeat, importance * byChance);
       again[r] =
           Fit.score(
-              relation == Relation.CONFLICT
-                  ? conflict
-                  : relation == Relation.RENAMING || relation == Relation.LOOKALIKE
-                      ? unproven * conflict
-                      : 0);
-      rivalry[r] =
-          relation == Relation.SPELLING || relation == Relation.CONFLICT
-              ? 0
-              : Fit.score(RIVALRY * repeat);
+              switch (relation) {
+                case CONFLICT -> conflict;
+                case RENAMING, LOOKALIKE -> unproven * conflict;
+                default -> 0;
+              });
+      boolean free = relation == Relation.SPELLING || relation == Relation.CONFLICT;
+      // Where no code tells two people of similar names apart, what they share by chance must not
+      // join them.
+      double similar = weights.person() && !relation.isRivalry() ? unproven * byChance : 0;
+      rivalry[r] = Fit.score((free ? 0 : RIVALRY * repeat) + similar);
     }
-    long proof = trait == Trait.IDENTIFIER ? Fit.score(PROOF * importance) : 0;
+    long proof = trait == Trait.IDENTIFIER ? Math.round(importance * nameConflict) : 0;
     return new Noise(
         trait,
         vocabulary,

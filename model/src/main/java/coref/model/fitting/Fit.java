@@ -84,6 +84,7 @@ public final class Fit {
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
     census.rarities().put(Marks.MENTIONS, StrictMath.log1p((double) corpusSize));
     texts.list(census.rarities());
+    DateFit.list(observations, census.rarities());
     Series.list(observations, population, census.rarities());
     Namesakes.list(nameWords, entities, population, soFar);
     DocumentFit.list(observations, population, soFar);

@@ -73,11 +73,11 @@ record Lookalikes(double strictness, double identifying) {
             identifiers.count(conflict);
           }
         });
-    // With nothing to go by: a name with its legal form is meant to be exact, others less so.
+    // With nothing to go by: two names with legal forms are meant to be exact, others less so.
     double formal =
         sample.stream().filter(one -> one.features().name().qualifier() != null).count()
             / (sample.size() + 1.0);
-    double assumed = RELATIVES * (0.6 + (weights.person() ? 0 : 2 * formal));
+    double assumed = RELATIVES * (0.6 + (weights.person() ? 0 : 2 * formal * formal));
     double unsteady = identifiers.value(0) / UNSTEADY;
     double share = relatives.value(assumed) / RELATIVES;
     return new Lookalikes(1 - fading(share), fading(unsteady * unsteady));
@@ -130,6 +130,8 @@ record Lookalikes(double strictness, double identifying) {
   private static boolean differ(Trait trait, Features one, Features other, Weights weights) {
     Value mine = TraitValues.of(trait, one, weights);
     Value theirs = TraitValues.of(trait, other, weights);
-    return trait.areRivals(mine, theirs, Vocabulary.empty(weights.person()));
+    return mine != null
+        && theirs != null
+        && trait.areRivals(mine, theirs, Vocabulary.empty(weights.person()));
   }
 }

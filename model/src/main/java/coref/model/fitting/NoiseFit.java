@@ -27,13 +27,23 @@ final class NoiseFit {
       Vocabulary vocabulary,
       Weights weights) {
     Costs costs = new Costs(sample, vocabulary, weights);
-    return Trait.ALL.stream().map(trait -> estimate(trait, examples, costs, weights)).toList();
+    Noise name = estimate(Trait.NAME, examples, costs, 0, weights);
+    long conflict = name.again()[Relation.CONFLICT.ordinal()];
+    return Trait.ALL.stream()
+        .map(
+            trait ->
+                trait == Trait.NAME ? name : estimate(trait, examples, costs, conflict, weights))
+        .toList();
   }
 
   private static Noise estimate(
-      Trait trait, List<List<Observation>> examples, Costs costs, Weights weights) {
+      Trait trait,
+      List<List<Observation>> examples,
+      Costs costs,
+      long nameConflict,
+      Weights weights) {
     double[] rates = Relation.ALL.stream().mapToDouble(NoiseFit::assumedRate).toArray();
-    Noise assumed = costs.of(trait, rates);
+    Noise assumed = costs.of(trait, rates, nameConflict);
     double trials = 0;
     double[] seen = new double[rates.length];
     for (List<Observation> entity : examples) {
@@ -53,7 +63,7 @@ final class NoiseFit {
     for (int r = 0; r < rates.length; r++) {
       rates[r] = Math.max(LEAST * rates[r], (seen[r] + IMAGINED * rates[r]) / (trials + IMAGINED));
     }
-    return costs.of(trait, rates);
+    return costs.of(trait, rates, nameConflict);
   }
 
   private static double assumedRate(Relation relation) {

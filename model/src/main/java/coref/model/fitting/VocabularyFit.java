@@ -1,12 +1,14 @@
 package coref.model.fitting;
 
 import coref.model.Hashes;
+import coref.model.factors.Marks;
 import coref.model.factors.Rarities;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;
+import coref.model.features.Name;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,10 +26,25 @@ final class VocabularyFit {
   static Vocabulary estimate(List<List<Observation>> entities, Weights weights) {
     Rarities table = new Rarities();
     listWords(entities, table);
+    table.put(Vocabulary.OTHER_WORDS, weights.unique());
+    if (areDescriptions(entities)) {
+      weights.rarities().put(Marks.DESCRIPTIONS, 1);
+    }
     if (weights.person()) {
       listAliases(substitutions(entities, weights), weights, table);
     }
     return new Vocabulary(weights.person(), table);
+  }
+
+  /** Whether most of the long names without a legal form list their parts between commas. */
+  private static boolean areDescriptions(List<List<Observation>> entities) {
+    return entities.stream()
+            .flatMap(List::stream)
+            .map(observation -> observation.features().name())
+            .filter(Name::mayBeDescriptive)
+            .mapToInt(name -> name.shape() == Name.Shape.DESCRIPTIVE ? 1 : -1)
+            .sum()
+        > 0;
   }
 
   /** Two words in alphabetical order, each seen beside one other word and one rare value. */

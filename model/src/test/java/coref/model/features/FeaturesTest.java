@@ -133,7 +133,7 @@ class FeaturesTest {
       strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
   void aGenerationIsNoPartOfTheName(String text) {
     assertThat(Name.ofPerson(text))
-        .isEqualTo(new Name(List.of("john", "smith"), "jr", null, false));
+        .isEqualTo(new Name(List.of("john", "smith"), "jr", null, Name.Shape.PLAIN));
   }
 
   @ParameterizedTest

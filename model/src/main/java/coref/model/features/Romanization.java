@@ -1,0 +1,73 @@
+package coref.model.features;
+
+/** Removes the differences between the ways in which one name is written in Latin letters. */
+public final class Romanization {
+  /** Stands for any run of vowels. */
+  private static final char VOWEL = 'a';
+
+  /** In pairs: letters, and what they become. A longer group comes before its own beginning. */
+  private static final String[] GROUPS = {
+    "shch", "c", "tsch", "c", "sch", "c", "tch", "c", "dzh", "c", "dj", "c", "zh", "c", "ch", "c",
+    "sh", "c", "kh", "h", "gh", "k", "ph", "f", "th", "t", "dh", "t", "ts", "s", "tz", "s", "x",
+    "ks"
+  };
+
+  /** For a to z. Voiced and unvoiced consonants are one, as in Korean and Chinese. */
+  private static final String LETTERS = "apktafkhacklmnapkrstaffsas";
+
+  private Romanization() {}
+
+  /** Alike for Cho and Jo, Gaddafi and Qadhafi, Yevgeniy and Evgeny. Never empty. */
+  public static String fold(String word) {
+    StringBuilder folded = new StringBuilder(word.length());
+    for (int at = 0; at < word.length(); ) {
+      char letter = word.charAt(at);
+      int group = 0;
+      while (group < GROUPS.length
+          && (GROUPS[group].charAt(0) != letter || !word.startsWith(GROUPS[group], at))) {
+        group += 2;
+      }
+      if (group < GROUPS.length) {
+        GROUPS[group + 1].chars().forEach(sound -> append((char) sound, folded));
+        at += GROUPS[group].length();
+      } else {
+        // "W" before a vowel is "v" (Wladimir), and otherwise a vowel itself (Fawzi).
+        boolean vowel = letter == 'w' && !(at + 1 < word.length() && isVowel(word.charAt(at + 1)));
+        append(
+            Words.isDigit(letter) ? letter : vowel ? VOWEL : LETTERS.charAt(letter - 'a'), folded);
+        at++;
+      }
+    }
+    int last = folded.length() - 1;
+    return last > 1 && folded.charAt(last) == 'h' ? folded.substring(0, last) : folded.toString();
+  }
+
+  private static void append(char sound, StringBuilder folded) {
+    if (folded.isEmpty() || folded.charAt(folded.length() - 1) != sound || Words.isDigit(sound)) {
+      folded.append(sound);
+    }
+  }
+
+  /**
+   * Whether it is written without vowels, as words from the Arabic and Hebrew scripts mostly are.
+   */
+  public static boolean lacksVowels(String word) {
+    for (int i = 1; i < word.length(); i++) {
+      if (isVowel(word.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The word without an Arabic article that is joined to it: Hassan for Alhassan. */
+  public static String withoutArticle(String word) {
+    return word.length() > 4 && (word.startsWith("al") || word.startsWith("el"))
+        ? word.substring(2)
+        : word;
+  }
+
+  private static boolean isVowel(char letter) {
+    return "aeiou".indexOf(letter) >= 0;
+  }
+}

@@ -1,0 +1,134 @@
+package coref.model;
+
+import static coref.model.Register.company;
+import static coref.model.Register.person;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the model learns of names, dates and identifiers from the corpus that it is fitted on. */
+class NamesTest {
+  private static final Model MODEL = Register.fit(corpus());
+  private static final String[] HOME = {"address", "12 Quarry Road", "postcode", "LS1 4AB"};
+
+  /** A register with a nickname, two similar common names, a placeholder and some boilerplate. */
+  private static List<Mention> corpus() {
+    Register register = new Register(1);
+    List<Mention> corpus = new ArrayList<>(register.households(400));
+    for (int i = 0; i < 6; i++) {
+      String family = register.word();
+      String number = register.number();
+      corpus.add(person("Katarzyna " + family, "identifier", number));
+      corpus.add(person("Kasia " + family, "identifier", number));
+    }
+    for (int i = 0; i < 30; i++) {
+      for (String given : List.of("Jinhua ", "Jianhua ", "Jun ")) {
+        corpus.add(person(given + register.word(), "birth_date", register.date()));
+      }
+      corpus.add(person("Ines " + register.word(), "birth_date", "1911-11-11"));
+    }
+    for (int i = 0; i < 200; i++) {
+      corpus.add(company(register.word() + " Committee"));
+    }
+    return corpus;
+  }
+
+  private static long gain(Mention one, Mention other) {
+    return MODEL.summarize(one).gain(MODEL.summarize(other));
+  }
+
+  /** What the name's term gains, less what it would if both had the first name. */
+  private static long nameLoss(String name, String other, int copies) {
+    return nameGain(name, name, copies) - nameGain(name, other, copies);
+  }
+
+  private static long nameGain(String name, String other, int copies) {
+    Summary one = Register.sum(MODEL, nCopies(1000, person(name)));
+    Summary two = Register.sum(MODEL, nCopies(copies, person(other)));
+    long apart = one.terms().get("name") + two.terms().get("name");
+    one.add(two);
+    return one.terms().get("name") - apart;
+  }
+
+  @Test
+  void aNicknameIsLearnedFromThoseWhoUseBoth() {
+    assertThat(gain(person("Katarzyna Okafor", HOME), person("Kasia Okafor", HOME))).isPositive();
+    assertThat(gain(person("Katarzyna Okafor", HOME), person("Basha Okafor", HOME))).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Jinhua, Jianhua, Jinhuua", "Junyi, Jun, Juny"})
+  void aSimilarNameThatIsCommonItselfIsNoSlip(String name, String common, String slip) {
+    assertThat(nameLoss(name + " Okafor", common + " Okafor", 30))
+        .isGreaterThan(nameLoss(name + " Okafor", slip + " Okafor", 30) + 20 * Model.NAT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Yong Chol Jo, Yong Chol Cho",
+    "Muammar Gaddafi, Muammar Qadhafi",
+    "Alexander Hryhoryavich Lukashenko, Aleksandr Grigorievich Lukashenko",
+    "Abd al-Basit Hasan, Abdelbaset Alhassan",
+    "Omar Nour, عمر نور"
+  })
+  void romanizationsOfOneNameAreOneEntity(String one, String other) {
+    String[] born = {"birth_date", "1971-04-09", "address", "12 Quarry Road"};
+    Summary summary = MODEL.summarize(person(one, born));
+    assertThat(summary.keys()).containsAnyOf(MODEL.summarize(person(other, born)).keys());
+    assertThat(gain(person(one, born), person(other, born))).isPositive();
+  }
+
+  @Test
+  void aDateThatStandsForUnknownIsNeitherEvidenceNorAConflict() {
+    Mention unknown = person("Maria Okafor", "birth_date", "1911-11-11");
+    Mention known = person("Maria Okafor", "birth_date", "1971-04-09");
+    long bare = gain(person("Maria Okafor"), known);
+    assertThat(gain(unknown, known)).isEqualTo(bare);
+    assertThat(gain(unknown, unknown)).isEqualTo(bare);
+  }
+
+  @Test
+  void aMissingWordCostsLessIfItIsBoilerplate() {
+    Mention plain = company("Vexley Tarn Growers");
+    assertThat(gain(plain, company("Vexley Tarn Committee Growers"))).isPositive();
+    assertThat(gain(plain, company("Vexley Tarn Offshore Growers"))).isNegative();
+    assertThat(gain(plain, company("Vexley Tarn Growers II"))).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5", "500"})
+  void aRepeatedIdentifierPaysForAnUnrelatedName(int copies) {
+    String[] codes = {"identifier", "07712345", "birth_date", "1971-04-09"};
+    Summary one = Register.sum(MODEL, nCopies(copies, person("Maria Okafor", codes)));
+    Summary alias = Register.sum(MODEL, nCopies(copies, person("Ines Vexley", codes)));
+    assertThat(one.gain(alias)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "2000, 1", "200, 10"})
+  void noIdentifierHoldsManyUnrelatedNamesTogether(int names, int copies) {
+    Register register = new Register(5);
+    List<Mention> mentions = new ArrayList<>();
+    for (int i = 0; i < names; i++) {
+      String name = register.word() + " " + register.word() + " Ltd";
+      mentions.addAll(nCopies(copies, company(name, "identifier", "07712345")));
+    }
+    Summary last = Register.sum(MODEL, mentions.subList(0, copies));
+    assertThat(Register.sum(MODEL, mentions).hold(last)).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"07712346", "59930217"})
+  void aLargeEntityDoesNotSwallowOneWithItsOwnIdentifier(String own) {
+    Summary large =
+        Register.sum(MODEL, nCopies(2000, company("Zenith Ltd", "identifier", "07712345")));
+    Summary small = Register.sum(MODEL, nCopies(4, company("Zenith Ltd", "identifier", own)));
+    Summary one = MODEL.summarize(company("Zenith Ltd", "identifier", own));
+    assertThat(large.gain(small)).isLessThan(large.gain(one) - 30 * Model.NAT);
+  }
+}
