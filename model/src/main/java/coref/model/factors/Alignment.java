@@ -6,11 +6,8 @@ import coref.model.features.Words;
 
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
-  /** A word that is common in its own right is less likely a slip than a stranger's name. */
+  /** The doubt that one difference leaves: a slip, or words that are left out. */
   private static final int SLIP = Value.units(2);
-
-  /** The odds against a company's name being cut short. */
-  private static final int SHORTENED = Value.units(2);
 
   /** What one letter tells. Two words that differ prove no more than their common letters. */
   private static final int LETTER = Value.units(2);
@@ -167,7 +164,7 @@ final class Alignment {
     if (!harmless) {
       return Relation.VARIANT;
     }
-    doubt += SHORTENED;
+    doubt += SLIP;
     dropped = Value.units(atEnd ? rarest / 2 : rarest);
     return ifHarmless;
   }

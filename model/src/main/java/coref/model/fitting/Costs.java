@@ -25,16 +25,14 @@ final class Costs {
   /** Where there are no relatives, errors are often copied: a repeat costs only this share. */
   private static final double COPIED = 0.4;
 
-  /** What each repeat of a conflict costs, and each step in the root of a rival's count. */
-  private static final double AGAIN = 0.8;
-
+  /** What each step in the root of a rival's count costs, in repeats of a conflict. */
   private static final double RIVALRY = 2;
 
-  /** For a lookalike, or a family name where the given name agrees: neither is a relative's. */
-  private static final double MINOR = 0.3;
-
-  /** A legal form tells less still: companies change theirs, and clerks guess. */
-  private static final double LEGAL_FORM = 0.22;
+  /**
+   * For a difference that tells little: a lookalike, a family name where the given name agrees, or
+   * a legal form, which companies change and clerks guess.
+   */
+  private static final double MINOR = 0.22;
 
   private static final int MENTIONS_TO_WEIGH = 2000;
 
@@ -90,7 +88,7 @@ final class Costs {
       double cost = importance * (-StrictMath.log(rates[r]) + surcharge(relation));
       double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
       first[r] = Fit.score(cost);
-      double conflict = AGAIN * Math.max(repeat, importance * byChance);
+      double conflict = Math.max(repeat, importance * byChance);
       again[r] =
           Fit.score(
               switch (relation) {
@@ -120,7 +118,7 @@ final class Costs {
     if (trait == Trait.IDENTIFIER) {
       return lookalikes.identifying();
     }
-    return trait == Trait.QUALIFIER && !weights.person() ? LEGAL_FORM : 1;
+    return trait == Trait.QUALIFIER && !weights.person() ? MINOR : 1;
   }
 
   private double surcharge(Relation relation) {

@@ -15,9 +15,6 @@ final class NoiseFit {
   /** Imagined mentions, with the rates that are assumed without data. */
   private static final double IMAGINED = 50;
 
-  /** Only errors that the search forgave are seen, so no rate falls below this share of its own. */
-  private static final double LEAST = 0.2;
-
   private NoiseFit() {}
 
   /** By trait. */
@@ -61,7 +58,7 @@ final class NoiseFit {
       }
     }
     for (int r = 0; r < rates.length; r++) {
-      rates[r] = Math.max(LEAST * rates[r], (seen[r] + IMAGINED * rates[r]) / (trials + IMAGINED));
+      rates[r] = (seen[r] + IMAGINED * rates[r]) / (trials + IMAGINED);
     }
     return costs.of(trait, rates, nameConflict);
   }
