@@ -15,6 +15,7 @@ import coref.model.factors.Value;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -414,7 +415,8 @@ public final class Summary {
 
   /** Reads what {@link #writePart} wrote. This must not have changed since it was read itself. */
   public Summary readPart(ByteReader in) {
-    List<Weights> bySource = sources == null ? List.of(weights) : sources.weights();
+    List<Weights> bySource =
+        sources == null ? Collections.singletonList(weights) : sources.weights();
     return read(in, bySource, bySource, this);
   }
 

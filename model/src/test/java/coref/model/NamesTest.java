@@ -122,6 +122,17 @@ class NamesTest {
     assertThat(Register.sum(MODEL, mentions).hold(last)).isNegative();
   }
 
+  @Test
+  void manyUnrelatedNamesCostNoLessInsideALargeEntity() {
+    Register register = new Register(6);
+    List<Mention> strangers = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      strangers.add(person(register.word() + " " + register.word()));
+    }
+    Summary large = Register.sum(MODEL, nCopies(50, person("Maria Okafor")));
+    assertThat(large.gain(Register.sum(MODEL, strangers))).isNegative();
+  }
+
   @ParameterizedTest
   @CsvSource({"07712346", "59930217"})
   void aLargeEntityDoesNotSwallowOneWithItsOwnIdentifier(String own) {

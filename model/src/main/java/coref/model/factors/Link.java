@@ -54,6 +54,11 @@ final class Link {
     return link != NONE && worst(link).isRivalry();
   }
 
+  /** Whether the value is another name or code altogether, and no form of any leader. */
+  static boolean isUnrelated(int link) {
+    return link != NONE && relation(link).ordinal() >= Relation.RENAMING.ordinal();
+  }
+
   /** A direct link, to a value that has the link {@code next} itself. */
   static int after(int link, int next) {
     return dissents(next) ? link | worst(next).ordinal() << 4 : link;

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  * @param kept what a nat in common earns a value that could be a relative's. Where there are
  *     relatives it is little, as they have the family name in common too
  * @param proof see {@link #proof(Value, long)}
+ * @param discord see {@link #discord(long)}
  * @param unique the weight of a value that one entity alone has
  */
 public record Noise(
@@ -26,12 +27,10 @@ public record Noise(
     long[] rivalry,
     long kept,
     long proof,
+    long discord,
     long unique) {
   /** A value with this share of the mentions is no accident. */
   private static final double NO_ACCIDENT = 0.25;
-
-  /** How many unrelated values an entity may have in equal shares, as after renamings. */
-  private static final int MAX_RIVALS = 4;
 
   /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
   private static final long PROVEN = 1 << 18;
@@ -59,6 +58,7 @@ public record Noise(
       return repeats;
     }
     long rivalry = Link.relation(link).isRivalry() ? Math.round(fullRivalry(link, count)) : 0;
+    repeats += Link.isUnrelated(link) ? discord(count) : 0;
     return repeats + score(link) - (count - 1) * again[Link.worst(link).ordinal()] - rivalry;
   }
 
@@ -87,17 +87,14 @@ public record Noise(
   }
 
   /**
-   * What an entity pays if its mentions fall into more rival groups than it may have. Among k equal
-   * groups, the {@link #proof} of a shared identifier earns each mention log k. This takes twice
-   * that back, so that no value can hold many unrelated names together, at any size.
+   * What an entity pays if so many mentions give values that are {@linkplain Link#isUnrelated
+   * unrelated} to its commonest. Each such value gets the part for its own mentions back in its
+   * {@link #term}. So one rival costs nothing more, and among k equal rivals each mention pays in
+   * proportion to log k: twice what the {@link #proof} of a shared identifier earns it. No
+   * identifier can then hold many unrelated names together, and no merge lowers this cost.
    */
-  long discord(long dissent, long mentions) {
-    long allowed = MAX_RIVALS * Math.max(1, mentions - dissent);
-    if (mentions <= allowed) {
-      return 0;
-    }
-    double excess = StrictMath.log((double) mentions / allowed);
-    return Math.round(2 * excess * mentions * again[Relation.CONFLICT.ordinal()]);
+  long discord(long unrelated) {
+    return Math.round(discord * logFactorialOf(unrelated));
   }
 
   /**
@@ -109,9 +106,11 @@ public record Noise(
     if (proof == 0 || count == 1 || (long) value.weight * Value.UNIT <= unique) {
       return 0;
     }
-    return Math.round(
-        proof
-            * (count < LOG_FACTORIALS.length ? LOG_FACTORIALS[(int) count] : logFactorial(count)));
+    return Math.round(proof * logFactorialOf(count));
+  }
+
+  private static double logFactorialOf(long n) {
+    return n < LOG_FACTORIALS.length ? LOG_FACTORIALS[(int) n] : logFactorial(n);
   }
 
   /** By Stirling's formula, roughly; 0 for 1. Beyond {@link #PROVEN} it goes straight on. */
@@ -121,7 +120,13 @@ public record Noise(
   }
 
   void writeTo(ByteWriter out) {
-    out.longs(first).longs(again).longs(rivalry).varint(kept).varint(proof).varint(unique);
+    out.longs(first)
+        .longs(again)
+        .longs(rivalry)
+        .varint(kept)
+        .varint(proof)
+        .varint(discord)
+        .varint(unique);
   }
 
   static Noise read(Trait trait, Vocabulary vocabulary, ByteReader in) {
@@ -131,6 +136,7 @@ public record Noise(
         in.longs(),
         in.longs(),
         in.longs(),
+        in.varint(),
         in.varint(),
         in.varint(),
         in.varint());

@@ -30,6 +30,7 @@ final class Recount {
   long total;
   long terms;
   long dissent;
+  long unrelated;
 
   Recount(Memo memo) {
     this.memo = memo;
@@ -59,7 +60,7 @@ final class Recount {
       rivalry += noise.rivalry(links[row], after[row], total);
     }
     addUp(slot, anew);
-    return terms - rivalry - noise.discord(dissent, total);
+    return terms - rivalry - noise.discord(unrelated);
   }
 
   private void count(Slot slot, Slot other, int sign, int first) {
@@ -99,6 +100,7 @@ final class Recount {
   private void addUp(Slot slot, boolean anew) {
     terms = anew ? 0 : slot.terms();
     dissent = anew ? 0 : slot.dissent();
+    unrelated = anew ? 0 : slot.unrelated();
     for (int row = 0; row < rows; row++) {
       long counted = anew ? 0 : before[row];
       if (after[row] != counted) {
@@ -108,6 +110,7 @@ final class Recount {
         terms += noise.term(values[row], links[row], after[row]);
         terms -= noise.term(values[row], links[row], counted);
         dissent += Link.dissents(links[row]) ? after[row] - counted : 0;
+        unrelated += Link.isUnrelated(links[row]) ? after[row] - counted : 0;
       }
     }
   }

@@ -28,11 +28,14 @@ public final class Slot {
 
   private long mentions;
 
-  /** The sum of the values' terms: the score, but for the leaders' rivalry. */
+  /** The sum of the values' terms: the score, but for the leaders' rivalry and the discord. */
   private long terms;
 
   private long score;
   private long dissent;
+
+  /** How many mentions give a value that is {@linkplain Link#isUnrelated unrelated}. */
+  private long unrelated;
 
   public Slot(Noise noise) {
     this.noise = noise;
@@ -128,6 +131,7 @@ public final class Slot {
       terms = other.terms;
       score = other.score;
       dissent = other.dissent;
+      unrelated = other.unrelated;
     } else if (isUnanimousWith(other)) {
       agree(leader, mentions + sign * other.mentions);
     } else {
@@ -172,6 +176,7 @@ public final class Slot {
     mentions = recount.total;
     terms = recount.terms;
     dissent = recount.dissent;
+    unrelated = recount.unrelated;
     leader = ballot.leaders == 0 ? null : ballot.values[0];
     ballot = ballot.distinct > 1 ? ballot : null;
   }
@@ -214,6 +219,10 @@ public final class Slot {
 
   int link(int position) {
     return ballot == null ? Link.NONE : ballot.links[position];
+  }
+
+  long unrelated() {
+    return unrelated;
   }
 
   long terms() {
@@ -267,8 +276,9 @@ public final class Slot {
       mentions += count(i);
       terms += noise.term(value(i), link(i), count(i));
       dissent += Link.dissents(link(i)) ? count(i) : 0;
+      unrelated += Link.isUnrelated(link(i)) ? count(i) : 0;
     }
-    score = terms - noise.discord(dissent, mentions);
+    score = terms - noise.discord(unrelated);
     for (int rank = 1; rank < ballot.leaders; rank++) {
       score -= noise.rivalry(link(rank), count(rank), mentions);
     }

@@ -48,6 +48,9 @@ final class Costs {
   /** How far the corpus lacks the dates and identifiers that can prove a renaming. */
   private final double unproven;
 
+  /** How far an identifier proves anything. 0 if the sample has none. */
+  private final double identifying;
+
   Costs(List<Observation> sample, Vocabulary vocabulary, Weights weights) {
     this.vocabulary = vocabulary;
     this.weights = weights;
@@ -70,6 +73,8 @@ final class Costs {
     fromRelatives =
         RELATIVES_SHARE * lookalikes.strictness() * Math.max(weights.unique(), all / count);
     byChance = CHANCE_SHARE * listsAndText / count;
+    boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);
+    identifying = identified ? lookalikes.identifying() : 0;
     unproven = Fit.lack(coded / count);
   }
 
@@ -102,7 +107,9 @@ final class Costs {
       double similar = weights.person() && !relation.isRivalry() ? unproven * byChance : 0;
       rivalry[r] = Fit.score((free ? 0 : RIVALRY * repeat) + similar);
     }
-    long proof = trait == Trait.IDENTIFIER ? Math.round(importance * nameConflict) : 0;
+    long proof = trait == Trait.IDENTIFIER ? Math.round(identifying * nameConflict) : 0;
+    long discord =
+        trait == Trait.NAME ? Math.round(2 * identifying * again[Relation.CONFLICT.ordinal()]) : 0;
     return new Noise(
         trait,
         vocabulary,
@@ -111,6 +118,7 @@ final class Costs {
         rivalry,
         Fit.score(1 - lookalikes.strictness()),
         proof,
+        discord,
         weights.strangers());
   }
 

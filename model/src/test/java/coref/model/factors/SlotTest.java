@@ -15,7 +15,7 @@ class SlotTest {
       LongStream.range(0, Relation.ALL.size()).map(relation -> relation * Model.NAT).toArray();
   private static final Noise NOISE =
       new Noise(
-          Trait.IDENTIFIER, Vocabulary.empty(true), COSTS, COSTS, COSTS, 0, 0, 10L * Model.NAT);
+          Trait.IDENTIFIER, Vocabulary.empty(true), COSTS, COSTS, COSTS, 0, 0, 0, 10L * Model.NAT);
 
   /** A ballot of many values has an index. */
   @ParameterizedTest
