@@ -11,6 +11,9 @@ public final class TraitValues {
   /** However rare, a name leaves this much doubt: about one in fifty has a namesake. */
   public static final double SUREST = 4;
 
+  /** The share of their rarity that a long name's further words add to that. */
+  private static final double FURTHER_WORDS = 0.15;
+
   /** The rarity of an initial that is not listed. */
   static final double INITIAL = 3;
 
@@ -45,10 +48,11 @@ public final class TraitValues {
       boolean middleName = weights.person() && i > 0 && i < words.size() - 1;
       sum += middleName ? 0 : word(words.get(i), weights);
     }
-    // Founders avoid names that are taken, but not surely, however long the name is.
+    // Founders avoid names that are taken.
+    double beyond = Math.max(0, sum - weights.unique());
     return weights.person()
         ? sum - foretold(words, weights)
-        : Math.min(sum, weights.unique()) + SUREST;
+        : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
   }
 
   private static double foretold(List<String> words, Weights weights) {

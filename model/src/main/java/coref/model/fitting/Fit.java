@@ -77,7 +77,9 @@ public final class Fit {
       Census census, List<List<Observation>> entities, List<List<Observation>> examples) {
     Population population = Population.of(entities, corpusSize);
     long strangers = score(StrictMath.log(population.entities()));
-    long against = strangers - (examples.isEmpty() ? 0 : score(StrictMath.log(population.odds())));
+    // A guess may only make the first search more careful: where few names repeat, few entities do.
+    double odds = examples.isEmpty() ? Math.min(1, population.odds()) : population.odds();
+    long against = strangers - score(StrictMath.log(odds));
     Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples);
 
     // The rest is measured with the weights so far.

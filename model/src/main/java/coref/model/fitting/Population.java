@@ -15,7 +15,7 @@ record Population(double entities, double meanSize, double alone, double drawn) 
   private static final int IMAGINED = 10;
 
   /** However many mentions seem to stand alone, the next round must be able to find otherwise. */
-  private static final double LEAST_ODDS = 0.1;
+  private static final double LEAST_ODDS = 0.02;
 
   /** Where nobody stands alone, as in two copies of one list, a merge must still need evidence. */
   private static final double MOST_ODDS = 20;
