@@ -66,6 +66,8 @@ def _parser():
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
+    local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-under-kills")
+    local.add_argument("--failing-name", help="mentions of this name make a stage of --coref throw: see README.md")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 
     remote = command("remote", _remote, "checks a running service; the admin or write token is in COREF_TOKEN", [run])
@@ -102,14 +104,17 @@ def _local(arguments):
         plan = catalogue.shuffled(plan, arguments.faults, random.Random(arguments.seed))
     if sandbox.INSIDE not in os.environ:
         # The first use builds, and that may need the network.
-        subprocess.run([arguments.coref, "--version"], check=True, stdout=subprocess.DEVNULL)
+        for coref in filter(None, [arguments.coref, arguments.old_coref]):
+            subprocess.run([coref, "--version"], check=True, stdout=subprocess.DEVNULL)
     sandboxed = not arguments.no_namespaces and sandbox.enter()
     if not sandboxed:
         print(
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    options = {"backlog": arguments.backlog, "settings": arguments.set}
+    options = {"backlog": arguments.backlog, "settings": arguments.set, "failing_name": arguments.failing_name}
+    if arguments.old_coref and plan[:1] == ["upgrade-under-kills"]:
+        options["old_coref"] = [str(arguments.old_coref.resolve())]
     return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, **options)
 
 

@@ -2,6 +2,7 @@
 
 import collections
 
+from ..clients.mentions import HUGE
 from ..record import Version
 from .history import WRITES, Violation
 
@@ -28,6 +29,8 @@ def statuses_are_documented(history):
         allowed = ALWAYS_ALLOWED | ALSO_ALLOWED.get(exchange["op"], set())
         if "bad_line" in exchange:
             allowed = (allowed | {400}) - {200}
+        if exchange["op"] == "explanation" and exchange["id"].endswith(HUGE):
+            allowed = allowed | {422}
         if exchange["status"] not in allowed:
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
 
@@ -93,7 +96,7 @@ def searches_are_ordered_and_filtered(history):
 
 
 def searches_find_the_very_name(history):
-    """Judged for mentions that were only ever sent with one body, unless the name was taken from another, unsent one."""
+    """Judged for mentions only ever sent with one body, unless the name was taken from another, unsent one."""
     sent = {version for write in history.writes for version in write["versions"]}
     bodies = collections.Counter(version.id for version in sent)
     searches = collections.defaultdict(list)

@@ -42,9 +42,15 @@ def _allowed(requests, epoch, seen_at):
 
 
 def decisions_never_change_or_vanish(history):
-    said, held = {}, set()
+    """Only the stream of a snapshot's decisions gives their tickets."""
+    said, tickets, held = {}, {}, set()
     for epoch, listed, complete, event in _views(history):
         for ruling, decision in listed.items():
+            ticket = decision and decision.get("ticket")
+            if ticket is not None and complete:
+                if tickets.setdefault((epoch, ruling), ticket) != ticket:
+                    yield Violation("decisions", f"epoch {epoch} has two tickets for {ruling}", event)
+                decision = {field: value for field, value in decision.items() if field != "ticket"}
             if said.setdefault((epoch, ruling), decision) != decision:
                 yield Violation("decisions", f"epoch {epoch} has {said[epoch, ruling]} and {decision}", event)
         present = {ruling for ruling, decision in listed.items() if decision}

@@ -35,13 +35,14 @@ def measure(history, fault):
     ]
     nodes = {exchange["node"] for exchange in elsewhere}
     acknowledgements = [[write["end"] for write in history.acknowledged if write["node"] == node] for node in nodes]
+    epoch_gap = _longest_gap(_advances(history), start, end, following) if during else 0
     return {
         "queries": len(queries),
         "failed_queries": len(failed),
         "failing_for": max(q["end"] for q in failed) - min(q["start"] for q in failed) if failed else 0,
         "p99": latencies[int(0.99 * len(latencies))],
         "ingest_pause": max((_longest_gap(times, start, end, following) for times in acknowledgements), default=0),
-        "epoch_delay": max(0, _longest_gap(_advances(history), start, end, following) - usual_epoch(history)),
+        "epoch_delay": max(0, epoch_gap - usual_epoch(history)),
         "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
     }
 

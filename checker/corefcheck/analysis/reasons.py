@@ -4,6 +4,8 @@ import collections
 
 from .history import Violation
 
+MAX_DESTINATIONS = 1000
+
 
 def explanations_add_up(history):
     for exchange in history.answers("explanation"):
@@ -35,11 +37,29 @@ def changes_are_those_of_the_assignments(history):
             feeds[pages[0]["body"]["to"]].append(pages)
     for (_, before), (stream, after) in history.consecutive_partitions():
         for pages in feeds[stream.epoch]:
-            told = collections.Counter(_told(change) for page in pages for change in page["body"]["changes"])
+            told = collections.Counter(_told(change) for change in whole_changes(pages))
             shown = collections.Counter(_shown(before, after))
             if told != shown:
                 detail = f"told, and not so: {list(told - shown)[:3]}; so, and not told: {list(shown - told)[:3]}"
                 yield Violation("changes", f"epoch {stream.epoch}: {detail}", pages[-1])
+
+
+def whole_changes(pages):
+    """The entries of a listing, with those joined that one change took for its many destinations."""
+    changes, continued = [], None
+    for entry in (entry for page in pages for entry in page["body"]["changes"]):
+        subject = entry.get("epoch"), entry.get("kind"), entry["entity"]
+        if subject == continued:
+            last = changes[-1]
+            changes[-1] = {
+                **last,
+                "mentions": last["mentions"] + entry["mentions"],
+                "into": last["into"] + entry["into"],
+            }
+        else:
+            changes.append(entry)
+        continued = subject if len(entry["into"]) == MAX_DESTINATIONS else None
+    return changes
 
 
 def _told(change):

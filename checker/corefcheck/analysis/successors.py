@@ -3,6 +3,7 @@
 import collections
 
 from .history import Violation
+from .reasons import whole_changes
 
 
 def retired_ids_lead_to_most_of_their_mentions(history):
@@ -11,7 +12,7 @@ def retired_ids_lead_to_most_of_their_mentions(history):
     for pages in history.listings("merges"):
         if pages[-1]["body"]["next"] is None:
             read.update(range(pages[0]["body"]["from"], pages[0]["body"]["to"] + 1))
-            for change in (change for page in pages for change in page["body"]["changes"]):
+            for change in whole_changes(pages):
                 most = max(share["mentions"] for share in change["into"])
                 heirs = [share["entity"] for share in change["into"] if share["mentions"] == most]
                 merges[change["entity"]][change["epoch"]] = heirs

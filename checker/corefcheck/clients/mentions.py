@@ -6,6 +6,8 @@ import random
 SYLLABLES = "ka lo mi ran te vos an dre il ma nu or pe qui sa ul ber cho den fi gar hol jen wy zé".split()
 CITIES = ["Leeds", "Kraków", "Lagos", "Lyon", "Osaka", "Quito", "Perth", "Αθήνα", "Tartu", "Pune"]
 ID_ENDINGS = ["", "", "", "#2", "/a b", "+%2F?", "é漢😀", '"\\']
+HUGE = "-huge"
+"""Ends the ids of wide mentions, whose entities alone may be too large to explain."""
 
 
 def subject(number):

@@ -40,12 +40,13 @@ class Workload:
         self.writers = Writers(api, self.prefix)
         self.readers = Readers(api, self.writers, self.urls)
         self._analysts = Analysts(api, self.readers)
-        self._coref = coref
+        self.coref = coref
         self._load = load
         self._seed = seed
         self._patience = patience
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
+        self._exporting = threading.Lock()
         self._threads = []
         self._next_epoch = 0
         self._share = 1
@@ -87,6 +88,14 @@ class Workload:
     def remove_node(self, url):
         self.urls.remove(url)
 
+    def without_exports(self):
+        return self._exporting
+
+    def read_changes_since(self, rng, epoch):
+        """So that the ids are judged in each epoch after this one, and not only in those that chance picks."""
+        for later in range(epoch + 1, self.readers.newest + 1):
+            self.readers.changes_with_both_sides(rng, later)
+
     def finish(self, gone=0):
         """With all faults healed: stops the clients, waits for the search to settle, and reads everything.
 
@@ -112,7 +121,7 @@ class Workload:
             "decisions": lambda: self.readers.stream(rng, "decisions", epoch),
             "conflicts": lambda: self.readers.conflicts(rng, rng.choice(self.urls)),
             "merges": lambda: self.readers.follow_merges(rng),
-            "export": lambda: export_and_verify(self.api, self._coref, self.urls, epoch),
+            "export": lambda: export_and_verify(self.api, self.coref, self.urls, epoch),
         }
         for name, reading in readings.items():
             self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
@@ -177,4 +186,5 @@ class Workload:
         self._stopped.wait(min(30, 3 * (time.monotonic() - began)))
 
     def _export(self, rng):
-        export_and_verify(self.api, self._coref, rng.sample(self.urls, len(self.urls)), self.readers.newest)
+        with self._exporting:
+            export_and_verify(self.api, self.coref, rng.sample(self.urls, len(self.urls)), self.readers.newest)

@@ -38,13 +38,13 @@ class Writers:
         try:
             batch = self._retries.popleft()
         except IndexError:
-            batch = self._batch(rng, [self._next(rng) for _ in range(size)])
+            batch = self.batch_of(rng, [self._next(rng) for _ in range(size)])
         # Some are given up: a refused one must never show, and one in doubt may.
         if self.send(url, batch)["status"] != 200 and rng.random() < 0.8 and len(self._retries) < 20:
             self._retries.append(batch)
 
     def new_batch(self, rng, size):
-        return self._batch(rng, self._new(rng, size))
+        return self.batch_of(rng, self._new(rng, size))
 
     def send(self, url, batch, **notes):
         exchange = self._api.call(url, "ingest", "/v1/mentions", batch.data, timeout=15, batch=batch.number, **notes)
@@ -63,10 +63,15 @@ class Writers:
     def _new(self, rng, size):
         return [mentions.mention(rng, self._prefix, next(self._serials)) for _ in range(size)]
 
-    def _batch(self, rng, content):
-        self.sent.extend(content)
-        if len(self._oldest) < RECENT:
-            self._oldest.extend(content)
+    def new_id(self):
+        return f"{self._prefix}{next(self._serials)}"
+
+    def batch_of(self, rng, content, reused=True):
+        """Unless `reused`, no client asks about these mentions or revises them."""
+        if reused:
+            self.sent.extend(content)
+            if len(self._oldest) < RECENT:
+                self._oldest.extend(content)
         return self._recorded(rng, content)
 
     def _recorded(self, rng, content):

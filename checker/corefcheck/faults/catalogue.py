@@ -3,7 +3,21 @@
 import fnmatch
 from functools import partial
 
-from . import abuse, limping, membership, operations, outages, security, storage
+from . import (
+    abuse,
+    combinations,
+    endings,
+    hard_input,
+    limping,
+    lost_ledgers,
+    membership,
+    operations,
+    outages,
+    security,
+    spark,
+    storage,
+    upgrade,
+)
 
 
 class Kind:
@@ -13,7 +27,7 @@ class Kind:
 
 
 def _outages():
-    roles = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor"]
+    roles = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "master", "worker"]
     for role in roles:
         yield f"kill-{role}", Kind(partial(outages.outage, harm=outages.kill_role, role=role))
         yield f"pause-{role}", Kind(partial(outages.outage, harm=outages.pause_role, role=role))
@@ -22,7 +36,7 @@ def _outages():
     harms = {"kill": outages.kill_node, "stop": outages.stop_node, "pause": outages.pause_node}
     harms.update(cut=outages.cut_node, deafen=outages.deafen_node, mute=outages.mute_node)
     for verb, harm in harms.items():
-        for role in ("node", "zookeeper-leader", "distributor"):
+        for role in ("node", "zookeeper-leader", "distributor", "master"):
             name = f"{verb}-node" if role == "node" else f"{verb}-node-of-{role}"
             yield (
                 name,
@@ -35,13 +49,29 @@ def _outages():
         )
 
 
+def _spark():
+    for verb, harm in {"kill": outages.kill_role, "pause": outages.pause_role}.items():
+        yield f"{verb}-master-and-distributor", Kind(partial(spark.master_and_distributor, harm=harm))
+    yield "cut-master-and-distributor", Kind(partial(spark.master_and_distributor, harm=outages.cut_node), "namespaces")
+    for role in ("master", "worker", "executor"):
+        yield f"kill-every-{role}", Kind(partial(spark.kill_every, role=role))
+    yield "pause-every-master", Kind(spark.pause_every_master)
+    yield "paused-driver", Kind(spark.paused_driver)
+
+
 KINDS = {
+    "upgrade-under-kills": Kind(upgrade.upgrade_under_kills, "to come first", "--old-coref"),
     "lose-founder": Kind(membership.lose_founder, "to come first"),
     "grow-from-three": Kind(membership.grow_from_three, "to come first"),
     "add-and-lose": Kind(membership.add_and_lose),
     "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
+    **dict(_spark()),
     "two-at-once": Kind(outages.two_at_once),
+    "several-at-once": Kind(combinations.several_at_once),
+    "stale-disk-among-outages": Kind(combinations.stale_disk_among_outages),
+    "power-loss-among-outages": Kind(combinations.power_loss_among_outages, "loop devices"),
+    "old-disks-and-a-late-voter": Kind(combinations.old_disks_and_a_late_voter),
     "split": Kind(outages.split, "namespaces"),
     "broken-link": Kind(outages.broken_link, "namespaces"),
     "restart-while-cut-off": Kind(outages.restart_while_cut_off, "namespaces"),
@@ -64,7 +94,12 @@ KINDS = {
     "corrupt-bookie": Kind(partial(storage.corrupt_files_of, role="bookie")),
     "corrupt-voter": Kind(partial(storage.corrupt_files_of, role="voter")),
     "lose-all-segments": Kind(storage.lose_all_segments),
-    "gone-for-good": Kind(storage.three_gone_for_good, "six nodes"),
+    "gone-for-good": Kind(
+        partial(storage.three_gone_for_good, roles=["zookeeper-leader", "distributor", "voter"]), "six nodes"
+    ),
+    "masters-gone-for-good": Kind(partial(storage.three_gone_for_good, roles=["master"] * 3), "six nodes"),
+    "derived-ledgers-lost": Kind(lost_ledgers.derived_lost),
+    "record-ledgers-away": Kind(lost_ledgers.record_away),
     "gone-from-cramped-disks": Kind(storage.gone_from_cramped_disks, "loop devices"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
@@ -87,9 +122,19 @@ KINDS = {
     "slow-requests": Kind(abuse.slow_requests),
     "oversized-requests": Kind(abuse.oversized_requests),
     "strangers": Kind(security.strangers),
+    "wide-filings": Kind(hard_input.wide_filings),
+    "huge-entity": Kind(hard_input.huge_entity),
+    "failing-mentions": Kind(hard_input.failing_mentions, "--failing-name"),
+    "salvage-one-shard": Kind(partial(endings.salvage, whole_bookies=False)),
+    "salvage-three-bookies": Kind(partial(endings.salvage, whole_bookies=True)),
+    "restore-under-kills": Kind(endings.restore_under_kills),
 }
-OPENINGS = ["lose-founder", "grow-from-three"]
+OPENINGS = ["upgrade-under-kills", "lose-founder", "grow-from-three"]
 """They strike a cluster that has only just been founded."""
+ENDINGS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
+"""They come after the clients have stopped, and the last snapshot was read."""
+HEAVY = ("overload", "wide-filings", "huge-entity")
+"""Kinds that begin so leave every stream long."""
 FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]
 
@@ -103,6 +148,8 @@ def lacking(name, cluster, number):
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
+        "--old-coref": cluster.newer,
+        "--failing-name": cluster.failing_name,
         "to come first": number == 0,
         "six nodes": len(cluster.nodes) >= 6,
     }
@@ -119,10 +166,10 @@ def matching(patterns):
 
 
 def shuffled(names, count, rng):
-    """One opening, then each kind once before any comes again. Overloads come last: they leave every stream long."""
+    """One opening, then each kind once before any comes again. The heavy ones come last."""
     openings = [name for name in names if name in OPENINGS]
     others = [name for name in names if name not in OPENINGS]
     plan = rng.sample(openings, min(1, len(openings)))
     while others and len(plan) < count:
         plan += rng.sample(others, len(others))
-    return sorted(plan[:count], key=lambda name: name.startswith("overload"))
+    return sorted(plan[:count], key=lambda name: name.startswith(HEAVY))

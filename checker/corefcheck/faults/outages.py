@@ -163,7 +163,7 @@ def kill_successors(scene):
 
 def only_two_left(scene):
     dead = scene.any_nodes(len(scene.cluster.nodes) - 2)
-    _kill_together(dead)
+    kill_together(dead)
     with scene.fault(scene.cluster.nodes, under_three=scene.cluster.others(*dead)):
         time.sleep(8)
     for node in dead:
@@ -182,14 +182,14 @@ def only_two_bookies(scene):
 def kill_all(scene):
     nodes = scene.cluster.nodes
     moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
-    _kill_together(nodes)
+    kill_together(nodes)
     with scene.fault(nodes, moment=moment):
         time.sleep(1)
     for node in nodes:
         node.start()
 
 
-def _kill_together(nodes):
+def kill_together(nodes):
     for node in nodes:
         node.signal(signal.SIGKILL)
     for node in nodes:

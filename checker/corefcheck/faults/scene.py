@@ -20,6 +20,8 @@ class Scene:
         self.rng = None
         self.patience = patience
         self.kind = "start"
+        self.failing = set()
+        """The ids of the mentions that were sent to make a stage fail."""
         self._prepared_from = 0
 
     def begin(self, kind, rng):
@@ -35,7 +37,9 @@ class Scene:
         The notes are for the analysis; README.md describes them.
         """
         start = self.record.now()
-        self.say(f"{self.kind}: {' '.join(node.name for node in nodes)} {notes.get('moment', '')}")
+        self.say(
+            f"{self.kind}: {' '.join(node.name for node in nodes)} {notes.get('moment', '')} {notes.get('what', '')}"
+        )
         lists = {name: [node.url for node in notes[name]] for name in ("minority", "under_three") if name in notes}
         try:
             yield
@@ -66,6 +70,9 @@ class Scene:
         if not self.record.probe(promise, value, f"{self.kind}: {what}"):
             raise Stuck(f"{what}: not within {self.patience} s. Status: {self.cluster.status()}")
         return value
+
+    def read(self, path):
+        return self.expect(f"some node answers {path}", lambda: self.cluster.get(path))
 
     def expect_progress(self, nodes, epochs=2):
         """Each of the nodes acknowledges, and epochs are published. The first of them may have been under way."""
@@ -101,6 +108,8 @@ class Scene:
             return self.expect("a distributor is elected", self.cluster.distributor)
         if role == "zookeeper-leader":
             return self.expect("ZooKeeper has a leader", self.cluster.zookeeper_leader)
+        if role == "master":
+            return self.expect("Spark has an active master", self.cluster.master)
         if role == "voter":
             return self.rng.choice(self.expect("there are voters", self.cluster.voters))
         return self.rng.choice(self.cluster.nodes)
@@ -110,4 +119,5 @@ class Scene:
         return self.holder(self.rng.choice(["distributor", "zookeeper-leader", "node"]))
 
     def leading_roles(self, node):
-        return [role for role in ("distributor", "zookeeper-leader") if self.holder(role) is node]
+        roles = [role for role in ("distributor", "zookeeper-leader") if self.holder(role) is node]
+        return [*roles, "master"] if self.cluster.master() is node else roles

@@ -34,11 +34,11 @@ def _empty(scene, victims):
 def old_disk(scene):
     scene.expect_copies()
     node = scene.any_holder()
-    copy = _copy_disk(scene, node)
+    copy = copy_disk(scene, node)
     scene.expect_progress(scene.cluster.nodes, epochs=4)
     node.kill()
     with scene.fault([node]):
-        _restore(node, copy)
+        restore_disk(node, copy)
     node.start()
 
 
@@ -47,13 +47,13 @@ def forgetful_voter(scene, empty):
     cluster = scene.cluster
     scene.expect_copies()
     forgetful, *behind = scene.rng.sample(scene.expect("there are voters", cluster.voters), 3)
-    copy = None if empty else _copy_disk(scene, forgetful)
+    copy = None if empty else copy_disk(scene, forgetful)
     ahead = cluster.others(forgetful, *behind)
     with cluster.network.dropping((behind, ahead), (ahead, behind)):
         with cluster.network.dropping((behind, [forgetful]), ([forgetful], behind)):
             scene.outlast(*behind)
             forgetful.kill()
-        _restore(forgetful, copy)
+        restore_disk(forgetful, copy)
         with cluster.network.dropping((ahead, [forgetful]), ([forgetful], ahead)), scene.fault(cluster.nodes):
             forgetful.start()
             time.sleep(25)
@@ -117,11 +117,11 @@ def lose_all_segments(scene):
         node.start()
 
 
-def three_gone_for_good(scene):
-    """One after another, ZooKeeper's leader first. New machines take their addresses only afterwards."""
+def three_gone_for_good(scene, roles):
+    """One after another. New machines take their addresses only afterwards."""
     cluster, gone = scene.cluster, []
     scene.expect_copies()
-    for role in ("zookeeper-leader", "distributor", "voter"):
+    for role in roles:
         node = scene.holder(role)
         leading = scene.leading_roles(node)
         node.kill()
@@ -130,6 +130,10 @@ def three_gone_for_good(scene):
             node.wipe()
             scene.outlast(*gone)
             scene.expect_copies(cluster.others(*gone))
+    if "master" in roles:  # No first master is left, and the next driver needs one.
+        with scene.fault(gone, what="distributor killed"):
+            scene.holder("distributor").signal(signal.SIGKILL, "distributor")
+            scene.outlast(*gone)
     for node in gone:
         node.start()
 
@@ -166,11 +170,17 @@ def power_loss(scene, count=None, moment=None):
     for node in nodes:
         node.signal(signal.SIGSTOP)
     with scene.fault(nodes, moment=moment):
-        for node in nodes:
-            node.disk.cut_power()
-        for node in nodes:
-            node.kill()
-            node.disk.power_on()
+        cycle_power(nodes)
+
+
+def cycle_power(nodes):
+    for node in nodes:
+        node.signal(signal.SIGSTOP)
+    for node in nodes:
+        node.disk.cut_power()
+    for node in nodes:
+        node.kill()
+        node.disk.power_on()
     for node in nodes:
         node.start()
 
@@ -241,9 +251,9 @@ def slow_disk(scene):
         scene.outlast(node)
 
 
-def _copy_disk(scene, node):
+def copy_disk(scene, node):
     """As a snapshot of the volume would be: of one moment, with the node running."""
-    copy = scene.cluster.folder / "disks" / "copy"
+    copy = scene.cluster.folder / "disks" / f"copy-of-{node.name}"
     node.signal(signal.SIGSTOP)
     try:
         time.sleep(0.1)
@@ -253,7 +263,7 @@ def _copy_disk(scene, node):
     return copy
 
 
-def _restore(node, copy):
+def restore_disk(node, copy):
     node.wipe()
     if copy:
         sh("cp", "-a", copy, node.folder)

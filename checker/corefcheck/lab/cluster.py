@@ -1,5 +1,6 @@
 """The nodes together, set up as docs/deploy.md says."""
 
+import contextlib
 import hashlib
 import hmac
 import http.client
@@ -23,8 +24,11 @@ BACKLOG = 1000
 class Cluster:
     distributed = True
 
-    def __init__(self, coref, folder, size, sandboxed, backlog, settings):
-        self.coref = coref
+    def __init__(self, coref, folder, size, sandboxed, backlog, settings, old_coref=None, failing_name=None):
+        """With `old_coref`, that version runs until `upgrade`. Mentions of `failing_name` make a stage throw."""
+        self.coref = old_coref or coref
+        self.newer = coref if old_coref else None
+        self.failing_name = failing_name
         self.folder = folder
         self.network = Namespaces() if sandboxed else Loopback()
         self.has_images = sandboxed and Image.available(folder)
@@ -59,6 +63,12 @@ class Cluster:
         self.nodes.append(node)
         return node
 
+    def upgrade(self):
+        """Starts the stopped nodes with the newer version."""
+        self.coref, self.newer = self.newer, None
+        for node in self.nodes:
+            self._start(node)
+
     def remove(self, node):
         node.kill()
         node.save_logs()
@@ -72,16 +82,37 @@ class Cluster:
         return all(status_of(node.url, "/readyz") == 200 for node in self.nodes)
 
     def status(self, among=None):
-        """GET /v1/status from any node that answers it, or an empty one."""
+        return self.get("/v1/status", among)
+
+    def get(self, path, among=None):
+        """The answer of any node that gives one, or an empty one. It is not recorded."""
         nodes = [node for node in among or self.nodes if node.running]
         for node in random.sample(nodes, len(nodes)):
             try:
-                response, body = request(node.url, "/v1/status", self.token, timeout=5)
+                response, body = request(node.url, path, self.token, timeout=5)
                 if response.status == 200:
                     return json.loads(body)
             except (OSError, http.client.HTTPException):
                 continue
         return {}
+
+    def refusal(self, node):
+        """Why the node gives no status, in its own words."""
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return json.loads(request(node.url, "/v1/status", self.token)[1]).get("detail", "")
+        return ""
+
+    def master(self):
+        """The node of Spark's active master. One that is deposed exits."""
+        for node in self.nodes:
+            if "I have been elected leader" in node.log("master").rpartition("Started daemon")[2]:
+                if "master" in node.roles():
+                    return node
+        return None
+
+    def rebuilds(self):
+        """How many attempts at a rebuild from the record the distributors have logged."""
+        return sum(node.log("distributor").count("rebuilding slice 1 ") for node in self.nodes)
 
     def distributor(self):
         return self._named((self.status().get("distributor") or {}).get("leader"))

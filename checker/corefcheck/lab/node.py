@@ -111,6 +111,11 @@ class Node:
     def ports_of(self, role):
         return [port for _, port, owner in self.listening() if owner == role]
 
+    def log(self, role):
+        with contextlib.suppress(OSError):
+            return (self.folder / "logs" / f"{role}.log").read_text(errors="replace")
+        return ""
+
     def save_logs(self):
         """Copies the logs off the disk, before that is lost."""
         if (self.folder / "logs").exists():
