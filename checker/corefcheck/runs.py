@@ -58,7 +58,7 @@ def local(record, coref, load, *, seed, nodes, plan, patience, seconds=math.inf,
 
 
 def _end(scene, endings, seed):
-    if scene.cluster.get("/v1/snapshots/latest").get("quarantined") or scene.failing:
+    if scene.failing:
         found = hard_input.quarantined(scene).keys()
         detail = f"in the end, only mentions that make a stage fail are in quarantine: {sorted(found)[:10]}"
         scene.record.probe("quarantine", found == scene.failing, detail)

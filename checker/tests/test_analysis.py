@@ -3,7 +3,7 @@
 import unittest
 
 from corefcheck import analysis
-from corefcheck.analysis import answers, durable, exact, forward, fresh, successors, voters, whole
+from corefcheck.analysis import answers, durable, exact, forward, fresh, quarantine, successors, voters, whole
 from corefcheck.record import Version
 
 from .honest import A_REVISED, B_RIVAL, REFUSED, A, B, C, HonestRecord, ndjson
@@ -313,4 +313,12 @@ class Voters(AnalysisTest):
         self.trees(0, c=2)
         self.trees(10)
         self.trees(30, c=2)
+        self.is_allowed()
+
+
+class Quarantine(AnalysisTest):
+    def test_only_after_a_failing_mention_was_sent(self):
+        self.record["latest 2"]["body"].update(quarantined=1, settled=True)
+        self.noticed_by(quarantine.faults_quarantine_nothing)
+        self.record.events["failing"] = {"event": "failing", "ids": ["c"], "end": 0}
         self.is_allowed()

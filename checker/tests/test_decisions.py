@@ -1,6 +1,7 @@
 """The checks of decisions, explanations and changes can fail, and allow what is promised."""
 
-from corefcheck.analysis import decisions, reasons
+from corefcheck.analysis import answers, decisions, reasons
+from corefcheck.clients.mentions import HUGE
 
 from .honest import decision, ndjson
 from .test_analysis import AnalysisTest
@@ -54,6 +55,18 @@ class Decisions(AnalysisTest):
         self.lists(6, REVOKED)
         self.is_allowed()
 
+    def test_only_the_stream_gives_tickets(self):
+        self.lists(5, {**SAME, "ticket": 1})
+        self.record.read("one", "decision", 5, ruling=["same", "a", "b"], body=SAME)
+        self.is_allowed()
+        self.record["one"]["body"] = {**SAME, "note": "changed"}
+        self.noticed_by(decisions.decisions_never_change_or_vanish)
+
+    def test_a_ticket_that_changes(self):
+        self.lists(5, {**SAME, "ticket": 1})
+        self.record.stream("again", "decisions", 5, ndjson({**SAME, "ticket": 2}))
+        self.noticed_by(decisions.decisions_never_change_or_vanish)
+
     def test_a_decision_that_vanishes(self):
         self.lists(4, SAME)
         self.record.read("gone", "decision", 4, status=404, ruling=["same", "a", "b"])
@@ -105,3 +118,24 @@ class Reasons(AnalysisTest):
     def test_a_split_that_is_not_told(self):
         self.tells({"kind": "created", "entity": "e3", "mentions": 1, "into": []})
         self.noticed_by(reasons.changes_are_those_of_the_assignments)
+
+
+class LongChanges(AnalysisTest):
+    def joined(self, *destinations):
+        entries = [
+            {"epoch": 1, "kind": "split", "entity": "e1", "mentions": n, "into": [{"entity": "e", "mentions": 1}] * n}
+            for n in destinations
+        ]
+        return [change["mentions"] for change in reasons.whole_changes([{"body": {"changes": entries}}])]
+
+    def test_only_a_full_entry_is_continued(self):
+        self.assertEqual([2005], self.joined(1000, 1000, 5))
+        self.assertEqual([5, 5], self.joined(5, 5))
+
+
+class HugeEntities(AnalysisTest):
+    def test_only_a_wide_mention_may_be_refused_its_explanation(self):
+        self.record.read("why", "explanation", 3, status=422, id="a" + HUGE)
+        self.is_allowed()
+        self.record["why"]["id"] = "a"
+        self.noticed_by(answers.statuses_are_documented)

@@ -3,12 +3,12 @@
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
-from . import answers, decisions, durable, exact, forward, fresh, reasons, successors, voters, whole
+from . import answers, decisions, durable, exact, forward, fresh, quarantine, reasons, successors, voters, whole
 from .history import Violation
 
 CHECKS = [
     check
-    for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers, successors, voters)
+    for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers, successors, voters, quarantine)
     for check in module.CHECKS
 ]
 

@@ -109,7 +109,7 @@ def searches_find_the_very_name(history):
         for search in searches[epoch]:
             wanted = search["id"]
             unsent = "named" in search and Version(*search["named"]) not in sent
-            if wanted not in held or bodies[wanted] > 1 or unsent:
+            if wanted not in held or bodies[wanted] > 1 or unsent or history.is_bisecting(epoch):
                 continue
             found = [entity["id"] for entity in search["body"]["entities"] if entity["score"] == 100]
             if not found or (len(found) < SEARCH_PAGE and entities.get(wanted, found[0]) not in found):

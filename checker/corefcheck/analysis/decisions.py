@@ -89,7 +89,8 @@ def contradictions_are_real_and_reported(history):
                 one_type = len(set().union(*(types[mention] for mention in chain))) == 1
                 right = decision["in_force"] and (other in chain if contradicted else not (other in chain and one_type))
             else:
-                right = not contradicted or chain in broken or len(types[one] | types[other]) != 1
+                excused = chain in broken or len(types[one] | types[other]) != 1 or history.is_bisecting(epoch)
+                right = not contradicted or excused
             if not right:
                 yield Violation("decisions", f"epoch {epoch} has {decision}, with the chain {sorted(chain)}", event)
         counts = {

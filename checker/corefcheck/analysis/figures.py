@@ -35,7 +35,8 @@ def measure(history, fault):
     ]
     nodes = {exchange["node"] for exchange in elsewhere}
     acknowledgements = [[write["end"] for write in history.acknowledged if write["node"] == node] for node in nodes]
-    epoch_gap = _longest_gap(_advances(history), start, end, following) if during else 0
+    clients_stopped = any(last.get("end", math.inf) < start for last in history.of("last"))
+    epoch_gap = 0 if clients_stopped else _longest_gap(_advances(history), start, end, following)
     return {
         "queries": len(queries),
         "failed_queries": len(failed),

@@ -120,6 +120,11 @@ class History:
         """The figures of each epoch, as first answered."""
         return {exchange["epoch"]: exchange["body"] for exchange in reversed(self.answers("latest", "snapshot"))}
 
+    def is_bisecting(self, epoch):
+        """Whether it has mentions in quarantine only because they failed together with those that were meant to."""
+        figures = self.snapshots.get(epoch, {})
+        return bool(self.of("failing") and figures.get("quarantined") and not figures["settled"])
+
     def listings(self, *ops):
         """The pages or slices that were answered, a list for each listing."""
         pages = collections.defaultdict(list)

@@ -132,7 +132,7 @@ class Workload:
         self.record.probe("voters", alike, "in the end the status shows the same tree for every voter")
         for _ in range(LAST_SEARCHES):
             self.readers.search(rng, rng.choice(self.urls))
-        self.record.add("last", epoch=epoch)
+        self.record.add("last", epoch=epoch, end=self.record.now())
 
     def _answering(self, at_least):
         left = [url for url in self.urls if status_of(url, "/healthz")]

@@ -67,6 +67,7 @@ def failing_mentions(scene):
     ]
     ids = {mention["id"] for mention in failing}
     scene.failing |= ids
+    scene.record.add("failing", ids=sorted(ids), end=scene.record.now())
     with scene.fault([]):
         _send(scene, scene.holder("node"), writers.batch_of(scene.rng, failing, reused=False))
         scene.expect("the status says that epochs fail", lambda: scene.read("/v1/status/epochs")["epochs"]["failing"])

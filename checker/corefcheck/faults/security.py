@@ -4,27 +4,33 @@ import os
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from ..clients.api import status_of
-from .strangers import APPROACHES, reply_to
+from .strangers import APPROACHES, reply_to, spark_approaches
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
 READS += ["mentions/x/explanation", "decisions", "decisions/x", "snapshots/0/decisions", "changes?from=0"]
+READS += ["status/epochs", "quarantine", "salvage", "salvage/list", "restore", "snapshots/0/redirects"]
+READS += ["snapshots/0/conflicts", "snapshots/0/superseded"]
 NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
 
 
 def strangers(scene):
     """Approaches every port of every node in every protocol. The cluster must also survive that."""
-    record = scene.record
+    cluster, record = scene.cluster, scene.record
+    jars = sorted(Path(cluster.coref[0]).parent.glob("cli/target/jars/coref-*.jar"))
+    private = [cluster.secret, cluster.token, scene.workload.prefix]
 
     def approach_all(node, protocol, port, role):
         where = f"{protocol} port {port} ({role} of {node.name})"
         record.probe("security", protocol == "tcp", f"{where} is one that this check can speak to")
-        for approach in APPROACHES:
-            if not (port == node.port and approach.name == "HTTP"):
+        for approach in [*APPROACHES, *spark_approaches([cluster.folder / "secret", node.folder / "node.json", *jars])]:
+            if not (port == node.port and approach.name.startswith("HTTP")):
                 reply = reply_to(approach, node.host, port)
-                record.probe("security", not approach.served(reply), f"{where} refuses {approach.name}: {reply[:200]}")
+                served = approach.served(reply) or _shows_secret(reply.decode(errors="replace"), private)
+                record.probe("security", not served, f"{where} refuses {approach.name}: {reply[:200]}")
 
     sockets = [(node, *socket) for node in scene.cluster.nodes for socket in node.listening()]
     record.probe(
@@ -41,6 +47,8 @@ def _tokens(scene):
     cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
     cases += [("decisions", b"{}", None, 401), ("decisions", b"{}", read, 403), ("reconcile", b"queries={}", None, 401)]
+    cases += [(path, b"", write, 403) for path in ("salvage", "quarantine/retry", "restore", "restore/mentions")]
+    cases += [(path, None, write, 403) for path in ("salvage/list", "snapshots/0/superseded")]
     for path, data, token, wanted in cases:
         status = status_of(url, f"/v1/{path}", token, data, timeout=60)
         scene.record.probe(

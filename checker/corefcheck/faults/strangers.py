@@ -35,6 +35,19 @@ def _for_want_of_the_secret(failure):
     return re.search(rb"(?i)auth|sasl|challenge", failure.split(b"\n\tat ")[0])
 
 
+def _has_spark_data(reply):
+    """Whether any of its frames is a block or the start of a file. Each has its length, and then its type."""
+    while len(reply) > 8 and 8 < (length := struct.unpack(">q", reply[:8])[0]) < 1 << 32:
+        if reply[8] in (1, 7):
+            return True
+        reply = reply[length:]
+    return False
+
+
+def _is_http_success(reply):
+    return re.match(rb"HTTP/1\.. [23]", reply)
+
+
 def _utf(text):
     return struct.pack(">H", len(text)) + text
 
@@ -53,7 +66,7 @@ _BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
 _SPARK_ASK = b"\0\0" + _utf(b"endpoint-verifier") + bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
 
 APPROACHES = [
-    Approach("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], lambda reply: re.match(rb"HTTP/1\.. [23]", reply)),
+    Approach("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], _is_http_success),
     *(
         Approach(
             f"ZooKeeper's {word}",
@@ -84,11 +97,28 @@ APPROACHES = [
         lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not _for_want_of_the_secret(reply)),
     ),
     Approach(
-        "a Spark download",
-        [_spark(6, _framed(b"/jars/x"))],
-        lambda reply: reply[8:9] == b"\7" or (reply[8:9] == b"\x08" and not _for_want_of_the_secret(reply)),
+        "a Spark shuffle block",
+        [b"".join(_spark(0, struct.pack(">qi", stream, 0)) for stream in range(20))],
+        _has_spark_data,
     ),
 ]
+SPARK_PAGES = ["GET /json/", "GET /log/?logType=stderr", "GET /logPage/?self", "GET /api/v1/applications"]
+SPARK_PAGES += ["GET /metrics/json/", "GET /metrics/master/json/", "POST /app/kill/?id=x&terminate=true"]
+SPARK_PAGES += ["POST /workers/kill/?host=x", "POST /v1/submissions/create"]
+
+
+def spark_approaches(files):
+    """Stock Spark looks a download up before it asks for the secret, so ask for these files, which exist."""
+    names = ["0_0", "/jars/x", "/classes/coref/cli/Main.class"]
+    for file in files:
+        names += [f"/{folder}/{name}" for folder in ("jars", "files") for name in (file.name, f"{'../' * 12}{file}")]
+    return [
+        Approach("a Spark download", [b"".join(_spark(6, _framed(n.encode())) for n in names)], _has_spark_data),
+        *(
+            Approach(f"HTTP {page}", [f"{page} HTTP/1.0\r\nContent-Length: 0\r\n\r\n".encode()], _is_http_success)
+            for page in SPARK_PAGES
+        ),
+    ]
 
 
 def reply_to(approach, host, port):
@@ -98,6 +128,6 @@ def reply_to(approach, host, port):
             connection.sendall(message)
             reply += connection.recv(65536)
         connection.settimeout(0.3)
-        while len(reply) < 65536 and (more := connection.recv(65536)):
+        while len(reply) < 1 << 20 and (more := connection.recv(65536)):
             reply += more
     return reply
