@@ -35,6 +35,9 @@ final class Unsealing {
 
   private static final int MENTIONS_A_RIVAL = 64;
 
+  /** So many of the largest entities can be unsealed at one home. */
+  private static final int ENTITIES_AT_ONCE = 4;
+
   private Unsealing() {}
 
   /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
@@ -82,7 +85,7 @@ final class Unsealing {
 
   /** The same, but of each entity only as much text as its home can take from all shards. */
   static LongSortedSet affordable(Shard shard, Lookup lookup, Settings settings) {
-    long maxBytes = settings.textBytes() / shard.sharding().shards();
+    long maxBytes = settings.textBytes() / ENTITIES_AT_ONCE / shard.sharding().shards();
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
     LongSortedSet handles = new LongRBTreeSet();
     for (long handle : marked(shard)) {

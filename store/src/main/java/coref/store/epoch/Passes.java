@@ -36,9 +36,6 @@ final class Passes {
   /** For the cut, and as many for the quarantine. */
   private static final int MAX_BLAMES = 16;
 
-  /** If a share this many times smaller still overflows, the optional work may be the cause. */
-  private static final long MAX_ORDINARY_DIVISION = 8;
-
   /** A mention is quarantined when it has failed alone so often. */
   private static final int BLAMES_ALONE = 2;
 
@@ -143,10 +140,11 @@ final class Passes {
         throw e;
       }
       LOG.warn("epoch {} is taken in more passes: {}", log.current().epoch(), e.getMessage());
-      if (share.kind() == Kind.ORDINARY && share.every() >= MAX_ORDINARY_DIVISION * passes) {
-        queue.push(share.as(Kind.ISOLATED));
-      } else {
-        halve(share, e).forEach(queue::push);
+      // If it was halved before, the optional work may be the cause, and halving does not shrink
+      // that.
+      boolean again = share.kind() == Kind.ORDINARY && share.every() > passes;
+      for (Share half : halve(share, e)) {
+        queue.push(again ? half.as(Kind.ISOLATED) : half);
       }
       return false;
     }
