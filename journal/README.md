@@ -67,6 +67,7 @@ and some throwaway prototypes from before this repository.
 
 **Epochs on many nodes**
 
+- [The service on a stock Spark, and what that costs](stock-spark.md)
 - [The batch job on the user's Spark](batch-on-spark.md)
 - [Spark without a master](spark-without-a-master.md)
 - [The cost of a stage](the-cost-of-a-stage.md)

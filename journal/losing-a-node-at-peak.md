@@ -1,6 +1,6 @@
 # Losing a node at peak load
 
-The [last section](#with-shifts) has the present figures.
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). Executors no longer outlive their driver, and that entry has the present figures.
 
 **The problem.** On eight one-core nodes under 2,000 queries and 1,040 mentions a second, the independent checker found an epoch
 45 s late after a voter's node was cut off (we allow 20), and 97 s late after the distributor's node was lost (we allow 60).

@@ -1,5 +1,7 @@
 # One exchange, from three nodes to a thousand
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). Light mail still takes two hops; the retries and the shuffle are Spark's again.
+
 Since this was written, tasks have stopped being [Spark's](shifts.md), and mail is [filed by shard](taking-over-shards.md).
 
 **The problem.** We had two ways to run an epoch ([the cost of a stage](the-cost-of-a-stage.md)), and each was bad at something.

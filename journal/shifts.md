@@ -1,5 +1,7 @@
 # Shifts: a stage is no longer a Spark job
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). The shifts and their benchmarks are last in `5a30c39`.
+
 **The problem.** Cores waited at barriers for 25 to 45% of an epoch, where we allow 25. Every stage had 70 to 100 ms in which next to nothing
 ran. A task cost the distributor 1 ms once it was warm, which on 1,000 nodes is a second for each of 40 jobs. And on eight nodes it never got
 warm: 160 tasks an epoch leave Spark's scheduler half compiled, and a new distributor took a quarter of its core for a minute.

@@ -1,5 +1,7 @@
 # Slow nodes get fewer shards
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). A slow node is now passed over for a minute.
+
 [A later entry](taking-over-shards.md) mends the miss below, and shortens the barriers.
 
 **The problem.** Every stage waits for its slowest node. One that runs ten times slower may make a catch-up only 1.3 times as long.

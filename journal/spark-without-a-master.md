@@ -1,7 +1,9 @@
 # Spark without a master, and tasks that stay with their shards
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). There are masters and workers, and no private class is used.
+
 Since this was written, [the exchange](one-exchange.md), [the rule for slow nodes](slow-nodes.md) and
-[the failover](losing-a-node-at-peak.md) have been replaced. There is still no master.
+[the failover](losing-a-node-at-peak.md) have been replaced.
 
 **The problem.** A node has one core and 4 GiB for all of its JVMs. Spark's standalone mode adds a worker
 JVM to each, and a master that must not be a single point of failure. The early trial had also found

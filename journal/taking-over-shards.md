@@ -1,5 +1,7 @@
 # Free cores take over shards
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). Spark's delay scheduling and speculation do this now. `bench/barriers` is last in `5a30c39`.
+
 **The problem.** Most of the time at barriers is imbalance: [a fifth of an epoch or more](shifts.md#what-the-waiting-was) on eight nodes. For one shard, nodes
 differed by up to 3.4 times over an epoch, and which was last changed from stage to stage: a compiler, a collection, a bookie or a burst of
 queries takes the core. [Paces](slow-nodes.md) follow only what lasts. And the more nodes, the unluckier the last.

@@ -1,5 +1,7 @@
 # The cost of a stage
 
+**Overtaken:** epochs now run [as ordinary jobs on a stock Spark](stock-spark.md). `bench/stage-overhead` is last in `5a30c39`.
+
 Both designs below have been replaced by [one exchange](one-exchange.md).
 
 **The problem.** An epoch should take about 5 s when it has little to do. We planned for 20 stages, and

@@ -48,6 +48,7 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor }) {
     "danger",
     `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
   );
+  note(!epochs.failing && distributor?.last_error, "danger", `Epochs cannot run: ${distributor?.last_error}`);
   note(
     snapshot.quarantined,
     "warning",

@@ -87,6 +87,9 @@ final class StatusCommand implements Callable<Integer> {
     if (!distributor.isMissingNode()) {
       row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
     }
+    if (failure == null && distributor.hasNonNull("last_error")) {
+      row(out, "PROBLEM", distributor.path("last_error").asText());
+    }
     if (status.has("nodes")) {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
       status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));

@@ -16,7 +16,7 @@ import org.apache.zookeeper.KeeperException;
  * @param slow those of them that it gives no tasks for now
  * @param backlog how many mentions the epoch under way took from the log; 0 between epochs
  * @param stage the stage under way, or null
- * @param lastError why the last attempt at an epoch failed, or null if it did not
+ * @param lastError why Spark cannot run epochs, or else why the last attempt at one failed; or null
  */
 public record DistributorStatus(
     String leader,

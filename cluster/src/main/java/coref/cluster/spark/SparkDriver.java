@@ -37,6 +37,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   /** Without executors for this long, the fault may be this node's: let another lead. */
   private static final Duration NO_EXECUTORS_TIMEOUT = Duration.ofSeconds(40);
 
+  private static final Duration USUAL_START = Duration.ofSeconds(30);
   private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
 
   private final NodeConfig node;
@@ -219,10 +220,14 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   /** Why no epoch can run, for the operator; or null. */
   public String problem() {
-    if (startProblem != null || !executors.nodes().isEmpty()) {
-      return startProblem;
+    Duration waited = executors.sinceLastChange();
+    if (startProblem != null) {
+      // The nodes' own masters are still starting or electing, as a rule.
+      boolean expected =
+          SparkSettings.externalMaster(node).isEmpty() && waited.compareTo(USUAL_START) < 0;
+      return expected ? null : startProblem;
     }
-    return executors.sinceLastChange().compareTo(NO_EXECUTORS_TIMEOUT.dividedBy(2)) < 0
+    return !executors.nodes().isEmpty() || waited.compareTo(USUAL_START) < 0
         ? null
         : "Spark has started no executor. Each node needs a worker beside it, with a free core and %s of memory. The workers' logs tell more."
             .formatted(conf.get("spark.executor.memory"));
