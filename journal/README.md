@@ -28,6 +28,7 @@ and some throwaway prototypes from before this repository.
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [loading a base without a refit](loading-a-base.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
+- [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
 - [An id that was lost within one epoch](ids-within-an-epoch.md)
 
 **Analysts**

@@ -52,4 +52,5 @@ seconds, all unsettled. Now the request is part of the snapshot, and a lull is t
 ## What is left
 
 Nothing bounds the offers that one entity receives, except the key index's caps. An entity's exact
-summary has to fit a heap, and it grows with the entity's distinct values.
+summary has to fit a heap, and it grows with the entity's distinct values. Both came to matter, and
+[the checks above were replaced](quarantine.md).
