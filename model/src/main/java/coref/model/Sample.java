@@ -159,9 +159,11 @@ public final class Sample {
   /** The sources that it shows. */
   public Sources sources() {
     Map<Long, Mention> all = new TreeMap<>();
-    for (Mention.Type type : Mention.Type.values()) {
-      all.putAll(mentions(uniform, type));
-      all.putAll(mentions(clans, type));
+    for (Reservoir reservoir : List.of(uniform, clans)) {
+      for (byte[] bytes : reservoir.items()) {
+        Mention mention = Mention.readFrom(new ByteReader(bytes));
+        all.put(Hashes.of(mention.id()), mention);
+      }
     }
     return Sources.of(List.copyOf(all.values()));
   }

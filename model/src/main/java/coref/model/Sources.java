@@ -16,8 +16,8 @@ import java.util.Objects;
  * would look like the register's relatives.
  *
  * <p>Sources are not labelled. They are told by a mention's <i>layout</i>: the keys that it has and
- * the length of its context, as the bits of a long. Each type of mention has a naive Bayes
- * classifier over those bits, which {@link SourceFit} learns. Source 0 is the type's largest.
+ * the length of its context, as the bits of a long. Each type of mention has a classifier over
+ * those bits, which {@link SourceFit} learns. Source 0 is the type's largest.
  */
 public final class Sources {
   /** In characters: a layout has a bit for each of these that its context reaches. */
@@ -90,7 +90,9 @@ public final class Sources {
   private long layout(Mention mention) {
     long layout = 0;
     for (String key : mention.attrs().keySet()) {
-      layout |= 1L << bits.getOrDefault(AttributeKeys.canonical(key), OTHER_KEY);
+      Integer bit = bits.get(key);
+      layout |=
+          1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.canonical(key), OTHER_KEY));
     }
     int length = mention.context() == null ? 0 : mention.context().length();
     for (int i = 0; i < CONTEXT_LENGTHS.length && length >= CONTEXT_LENGTHS[i]; i++) {

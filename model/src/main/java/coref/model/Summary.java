@@ -81,7 +81,9 @@ public final class Summary {
             weights.unique());
     Summary summary =
         new Summary(
-            weights, 1, FieldValues.of(features.fields(), weights.ambiguity(name), weights));
+            weights,
+            1,
+            FieldValues.of(features.fields(), weights.ambiguity(name), weights, bySource));
     summary.sources = bySource.size() == 1 ? null : SourceCounts.of(bySource, source, name);
     for (Trait trait : Trait.ALL) {
       Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);

@@ -77,6 +77,14 @@ class SourcesTest {
   }
 
   @Test
+  void aValueThatIsCommonInOneSourceIsStillSharedWithAnother() {
+    Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "City1", "paper", "Bees"));
+    Summary filed = MIXED.summarize(person("Zanele Vexley", "city", "City1"));
+    Summary elsewhere = MIXED.summarize(person("Zanele Vexley", "city", "City2"));
+    assertThat(author.gain(filed)).isGreaterThan(author.gain(elsewhere) + Model.NAT);
+  }
+
+  @Test
   void anEntityOfSeveralSourcesScoresExactlyWhicheverHasTheMajority() {
     Register register = new Register(Register.seed());
     List<Mention> outside = new ArrayList<>(REGISTER.subList(0, 8));

@@ -92,8 +92,9 @@ public final class FieldValues {
     worth = Math.min(sum, most * rarest);
   }
 
-  /** The circumstances of one mention. */
-  public static Circumstances of(List<Field> fields, int ambiguity, Weights weights) {
+  /** The circumstances of one mention, under the weights of its own source among those of all. */
+  public static Circumstances of(
+      List<Field> fields, int ambiguity, Weights weights, List<Weights> sources) {
     FieldWeights anywhere = weights.field(Marks.ANYWHERE);
     FieldValues[] all = new FieldValues[fields.size()];
     int tokens = 0;
@@ -104,14 +105,14 @@ public final class FieldValues {
     double independent = independentShare(all);
     LongArrayList entries = new LongArrayList(tokens);
     for (FieldValues field : all) {
-      field.addTo(entries, independent, weights.unique() - FEW);
+      field.addTo(entries, independent, sources);
     }
     return new Circumstances(Bag.of(entries.elements(), entries.size()), 1, ambiguity);
   }
 
   /** In nats: what a mention's fields can earn at most. */
   public static double weight(List<Field> fields, Weights weights) {
-    return (double) of(fields, 0, weights).weight() / Model.NAT;
+    return (double) of(fields, 0, weights, List.of(weights)).weight() / Model.NAT;
   }
 
   /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */
@@ -145,12 +146,11 @@ public final class FieldValues {
     return together / apart;
   }
 
-  private void addTo(LongArrayList entries, double independent, double crowdedBelow) {
+  private void addTo(LongArrayList entries, double independent, List<Weights> sources) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
     double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
-    miss =
-        tokens.length > MAX_TOKENS ? 0 : miss; // Two long texts seldom share a word that is left.
-    miss = Value.units(miss) >= LIGHTEST && learned.token() > 0 ? miss : 0;
+    boolean counts = learned.token() > 0 && tokens.length <= MAX_TOKENS;
+    miss = counts && Value.units(miss) >= LIGHTEST ? miss : 0;
     if (miss > 0) {
       entries.add((long) learned.token() << 32 | Value.units(miss));
     }
@@ -158,11 +158,29 @@ public final class FieldValues {
     for (int t = 0; t < tokens.length; t++) {
       int weight = evidence[t] == 0 ? 0 : Value.units(perNat * evidence[t]);
       if (weight >= LIGHTEST) {
-        boolean crowded = rarities[t] < crowdedBelow;
-        int token =
-            Token.ofValue(field.anywhere(tokens[t]), crowded, crowded && rarities[t] < SELDOM);
-        entries.add((long) token << 32 | weight);
+        entries.add((long) token(t, sources) << 32 | weight);
       }
     }
+  }
+
+  /**
+   * A token must be the same in every source, so it is crowded or common if it is so in any. Of a
+   * value that a source does not list, only the largest has a say.
+   */
+  private int token(int t, List<Weights> sources) {
+    long value = field.anywhere(tokens[t]);
+    boolean crowded = false;
+    boolean common = false;
+    for (int s = 0; s < sources.size(); s++) {
+      Weights source = sources.get(s);
+      double rarity = rarities[t];
+      if (sources.size() > 1) {
+        double unlisted = s == 0 ? source.field(Marks.ANYWHERE).unlisted(value) : Double.MAX_VALUE;
+        rarity = source.rarities().get(value, unlisted);
+      }
+      crowded |= rarity < source.unique() - FEW;
+      common |= rarity < Math.min(source.unique() - FEW, SELDOM);
+    }
+    return Token.ofValue(value, crowded, common);
   }
 }

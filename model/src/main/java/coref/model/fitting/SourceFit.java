@@ -3,144 +3,202 @@ package coref.model.fitting;
 import coref.model.Mention;
 import coref.model.factors.Marks;
 import coref.model.features.Name;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Finds the sources among a sample's mentions of one type: a mixture of {@link SourceProfile}s,
- * grown by one at a time and fitted by hard EM.
+ * Finds the sources among a sample's mentions of one type, by splitting their layouts in two again
+ * and again. A split starts from one key or one layout, and is refined by hard EM.
  *
  * <p>Layouts alone would also divide one register into filings with and without an address, and two
  * lists of the same people into two. Those are better fitted together, since their entities reach
- * across. So a new source must also keep to its own names.
+ * across. So each side must also keep to its own names.
  */
 public final class SourceFit {
   /** Each source costs a sample, a fit and its bytes in the model. */
   public static final int MAX_SOURCES = 8;
 
   private static final int SEEDS = 8;
-  private static final int ITERATIONS = 4;
+  private static final int ITERATIONS = 3;
 
-  /** A source shares names with the rest at most this often, where 1 is a random part's rate. */
-  private static final double MAX_MIXING = 0.3;
+  /** Two sources share names at most this often, where 1 is the rate of two random parts. */
+  private static final double MAX_MIXING = 0.4;
 
-  /** By so many mentions it must stay below that, or it could be chance. */
-  private static final double MIN_SEPARATION = 3;
+  /** By so many mentions they must stay below that, or it could be chance. */
+  private static final double MIN_SEPARATION = 10;
 
-  /** How many mentions have each layout. */
-  private final Map<Long, Integer> layouts = new TreeMap<>();
+  /**
+   * In nats for each mention of the smaller side: how much better a split must explain the layouts.
+   * One by a few optional keys does less.
+   */
+  private static final double MIN_EXPLAINED = 2;
 
-  /** For each name of several mentions, their layouts. */
-  private final List<List<Long>> namesakes;
+  private final SourceProfile whole;
 
-  private SourceFit(List<Mention> sample, ToLongFunction<Mention> layoutOf) {
-    Map<Long, List<Long>> byName = new LinkedHashMap<>();
-    for (Mention mention : sample) {
-      long layout = layoutOf.applyAsLong(mention);
-      long name = Marks.wholeName(Name.of(mention).words(), mention.type() == Mention.Type.PERSON);
-      layouts.merge(layout, 1, Integer::sum);
-      byName.computeIfAbsent(name, absent -> new ArrayList<>(1)).add(layout);
-    }
-    namesakes = byName.values().stream().filter(group -> group.size() > 1).toList();
+  /** For each name of several of the whole's mentions, their layouts. */
+  private final List<long[]> namesakes;
+
+  /** The larger side first, and the gain in the log likelihood of the layouts. */
+  private record Split(SourceProfile one, SourceProfile other, double explained) {}
+
+  private SourceFit(SourceProfile whole, List<LongList> names) {
+    this.whole = whole;
+    namesakes =
+        names.stream()
+            .map(name -> name.longStream().filter(whole.layouts()::containsKey).toArray())
+            .filter(name -> name.length > 1)
+            .toList();
   }
 
   /** At least one, the largest first. */
   public static List<SourceProfile> profiles(
       List<Mention> sample, ToLongFunction<Mention> layoutOf) {
-    SourceFit fit = new SourceFit(sample, layoutOf);
-    List<SourceProfile> profiles = List.of(SourceProfile.of(fit.layouts));
-    List<SourceProfile> more;
-    while (profiles.size() < MAX_SOURCES && (more = fit.withAnother(profiles)) != null) {
-      profiles = more;
+    Long2IntLinkedOpenHashMap layouts = new Long2IntLinkedOpenHashMap();
+    Map<Long, LongList> byName = new LinkedHashMap<>();
+    for (Mention mention : sample) {
+      long layout = layoutOf.applyAsLong(mention);
+      long name = Marks.wholeName(Name.of(mention).words(), mention.type() == Mention.Type.PERSON);
+      layouts.addTo(layout, 1);
+      byName.computeIfAbsent(name, absent -> new LongArrayList(1)).add(layout);
     }
-    return profiles.stream()
-        .filter(profile -> profile.mentions() > 0 || sample.isEmpty())
-        .sorted(Comparator.comparingLong(profile -> -profile.mentions()))
-        .toList();
+    List<LongList> names = byName.values().stream().filter(name -> name.size() > 1).toList();
+    List<SourceProfile> profiles = new ArrayList<>(List.of(new SourceProfile(layouts)));
+    for (int next = 0; next < profiles.size() && profiles.size() < MAX_SOURCES; ) {
+      Split split = new SourceFit(profiles.get(next), names).bestSplit();
+      if (split == null) {
+        next++;
+      } else {
+        profiles.set(next, split.one);
+        profiles.add(split.other);
+      }
+    }
+    return rejoin(profiles, names);
   }
 
-  /**
-   * The best mixture of one more source, or null if none is separate enough. It must explain the
-   * layouts better by a nat for each of its mentions, which a split by one optional key does not.
-   */
-  private List<SourceProfile> withAnother(List<SourceProfile> known) {
-    List<SourceProfile> best = null;
-    double before = logLikelihood(known);
-    double most = MIN_SEPARATION;
-    for (long seed : worstExplained(known)) {
-      List<SourceProfile> profiles = new ArrayList<>(known);
-      int parent = SourceProfile.likeliest(known, seed);
-      profiles.add(known.get(parent).near(seed, layouts.get(seed)));
-      for (int i = 0; i < ITERATIONS; i++) {
-        profiles = reestimate(profiles);
-        double separation = separation(profiles, parent, known.size());
-        long smaller =
-            Math.min(profiles.get(parent).mentions(), profiles.get(known.size()).mentions());
-        if (separation > most && logLikelihood(profiles) - before > smaller) {
-          most = separation;
-          best = profiles;
+  /** An early split may have cut through a source, and a later one have left the piece alone. */
+  private static List<SourceProfile> rejoin(List<SourceProfile> pieces, List<LongList> names) {
+    Comparator<SourceProfile> largestFirst = Comparator.comparingLong(piece -> -piece.mentions());
+    List<SourceProfile> sources = new ArrayList<>();
+    for (SourceProfile piece : pieces.stream().sorted(largestFirst).toList()) {
+      int at = 0;
+      while (at < sources.size()
+          && new SourceFit(sources.get(at).with(piece), names).separation(piece) > 0) {
+        at++;
+      }
+      if (at == sources.size()) {
+        sources.add(piece);
+      } else {
+        sources.set(at, sources.get(at).with(piece));
+      }
+    }
+    return sources.stream().sorted(largestFirst).toList();
+  }
+
+  /** Of those whose sides keep to their own names, the one that explains most; or null. */
+  private Split bestSplit() {
+    Split best = null;
+    for (LongPredicate start : starts()) {
+      Split split = split(start);
+      for (int i = 1; split != null; i++) {
+        if ((best == null || split.explained > best.explained)
+            && separation(split.other) > MIN_SEPARATION) {
+          best = split;
         }
+        split = i < ITERATIONS ? refine(split) : null;
       }
     }
     return best;
   }
 
-  private double logLikelihood(List<SourceProfile> profiles) {
-    double sum = 0;
-    for (Map.Entry<Long, Integer> layout : layouts.entrySet()) {
-      sum += layout.getValue() * logExpected(profiles, layout.getKey());
+  /** Each bit, and the layouts that are most in excess of what one source would have. */
+  private List<LongPredicate> starts() {
+    List<LongPredicate> starts = new ArrayList<>();
+    for (long bit = 1; bit != 0; bit <<= 1) {
+      long mask = bit;
+      starts.add(layout -> (layout & mask) != 0);
     }
-    return sum;
-  }
-
-  private static double logExpected(List<SourceProfile> profiles, long layout) {
-    return profiles.get(SourceProfile.likeliest(profiles, layout)).logExpected(layout);
-  }
-
-  /** The layouts that are most in excess of what the known sources predict. */
-  private List<Long> worstExplained(List<SourceProfile> known) {
-    Map<Long, Double> excess = new TreeMap<>();
-    layouts.forEach(
-        (layout, count) ->
-            excess.put(layout, count * (StrictMath.log(count) - logExpected(known, layout))));
-    return excess.keySet().stream()
-        .sorted(Comparator.comparingDouble(layout -> -excess.get(layout)))
+    Long2DoubleOpenHashMap excess = new Long2DoubleOpenHashMap();
+    whole
+        .layouts()
+        .forEach(
+            (layout, count) ->
+                excess.put(layout, count * (StrictMath.log(count) - whole.logExpected(layout))));
+    whole.layouts().keySet().stream()
+        .sorted(Comparator.comparingDouble(layout -> -excess.get(layout.longValue())))
         .limit(SEEDS)
-        .toList();
+        .forEach(seed -> starts.add(layout -> layout == seed));
+    return starts;
   }
 
-  private List<SourceProfile> reestimate(List<SourceProfile> profiles) {
-    List<Map<Long, Integer>> assigned = new ArrayList<>();
-    profiles.forEach(profile -> assigned.add(new LinkedHashMap<>()));
-    layouts.forEach(
-        (layout, count) ->
-            assigned.get(SourceProfile.likeliest(profiles, layout)).put(layout, count));
-    return assigned.stream().map(SourceProfile::of).toList();
+  /** Null if it explains too little. */
+  private Split split(LongPredicate side) {
+    Long2IntMap some = new Long2IntLinkedOpenHashMap();
+    Long2IntMap others = new Long2IntLinkedOpenHashMap();
+    for (Long2IntMap.Entry layout : whole.layouts().long2IntEntrySet()) {
+      (side.test(layout.getLongKey()) ? some : others)
+          .put(layout.getLongKey(), layout.getIntValue());
+    }
+    if (some.isEmpty() || others.isEmpty()) {
+      return null;
+    }
+    SourceProfile one = new SourceProfile(some);
+    SourceProfile other = new SourceProfile(others);
+    double explained = one.logLikelihood() + other.logLikelihood() - whole.logLikelihood();
+    if (explained < MIN_EXPLAINED * Math.min(one.mentions(), other.mentions())) {
+      return null;
+    }
+    return one.mentions() < other.mentions()
+        ? new Split(other, one, explained)
+        : new Split(one, other, explained);
+  }
+
+  /** Each mention takes a random other of its name. By how many do they stay below MAX_MIXING? */
+  private double separation(SourceProfile side) {
+    double share = (double) side.mentions() / whole.mentions();
+    double separation = 0;
+    for (long[] name : namesakes) {
+      double inside = count(name, side);
+      separation += MAX_MIXING * 2 * share * (1 - share) * name.length;
+      separation -= 2 * inside * (name.length - inside) / (name.length - 1);
+    }
+    return separation;
   }
 
   /**
-   * Of the mentions of two sources, each takes a random other of its name. Returns by how many the
-   * crossings stay below {@link #MAX_MIXING} of what they would be between random parts.
+   * A layout goes to the side that has its mentions' namesakes. Where those are few, it goes to the
+   * side that explains it better. Alone, that would draw a register's barest filings away from it.
    */
-  private double separation(List<SourceProfile> profiles, int one, int other) {
-    double linked = 0;
-    double crossings = 0;
-    for (List<Long> name : namesakes) {
-      double[] counts = new double[profiles.size()];
-      name.forEach(layout -> counts[SourceProfile.likeliest(profiles, layout)]++);
-      double both = counts[one] + counts[other];
-      if (both > 1) {
-        linked += both;
-        crossings += 2 * counts[one] * counts[other] / (both - 1);
+  private Split refine(Split split) {
+    Long2DoubleOpenHashMap votes = new Long2DoubleOpenHashMap();
+    for (long[] name : namesakes) {
+      int inside = count(name, split.other);
+      for (long layout : name) {
+        double others = inside - (split.other.layouts().containsKey(layout) ? 1 : 0);
+        votes.addTo(layout, 2 * others / (name.length - 1) - 1);
       }
     }
-    double ones = (double) profiles.get(one).mentions();
-    double share = ones / (ones + profiles.get(other).mentions());
-    return MAX_MIXING * 2 * share * (1 - share) * linked - crossings;
+    return split(
+        layout ->
+            Math.abs(votes.get(layout)) >= MIN_SEPARATION
+                ? votes.get(layout) > 0
+                : split.other.logExpected(layout) > split.one.logExpected(layout));
+  }
+
+  private static int count(long[] layouts, SourceProfile side) {
+    int count = 0;
+    for (long layout : layouts) {
+      count += side.layouts().containsKey(layout) ? 1 : 0;
+    }
+    return count;
   }
 }

@@ -2,19 +2,22 @@ package coref.model.fitting;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
-import java.util.Map;
 
-/** How the mentions of one source are laid out: each bit of a layout is an independent coin. */
+/**
+ * How the mentions of one source are laid out: the layouts that its sample had and, for any other,
+ * a naive Bayes model in which each bit is an independent coin.
+ */
 public final class SourceProfile {
   /** Added to each count, so that no layout is impossible. */
   private static final double SMOOTHING = 0.01;
 
-  private final long mentions;
+  /** How many mentions had each layout. */
+  private final Long2IntMap layouts;
 
-  /** By bit: how many of the mentions have it. */
-  private final long[] counts;
+  private final long mentions;
 
   /** The log of the mentions times the chance of the empty layout, and each bit's log odds. */
   private final double empty;
@@ -26,73 +29,58 @@ public final class SourceProfile {
 
   private final long inAll;
 
-  /** The least likely layout that a mention had. */
-  private long rarest;
+  /** The {@link #logExpected} of the least likely layout that a mention had. */
+  private final double least;
 
-  private SourceProfile(long mentions, long[] counts) {
-    this.mentions = mentions;
-    this.counts = counts;
+  SourceProfile(Long2IntMap layouts) {
+    this.layouts = layouts;
+    mentions = layouts.values().intStream().sum();
+    long[] counts = new long[Long.SIZE];
+    for (Long2IntMap.Entry layout : layouts.long2IntEntrySet()) {
+      for (long rest = layout.getLongKey(); rest != 0; rest &= rest - 1) {
+        counts[Long.numberOfTrailingZeros(rest)] += layout.getIntValue();
+      }
+    }
     double sum = StrictMath.log(mentions + SMOOTHING);
-    long any = 0;
-    long all = 0;
     for (int bit = 0; bit < Long.SIZE; bit++) {
       double share = (counts[bit] + SMOOTHING) / (mentions + 2 * SMOOTHING);
       sum += StrictMath.log(1 - share);
       logOdds[bit] = StrictMath.log(share / (1 - share));
-      any |= counts[bit] > 0 ? 1L << bit : 0;
-      all |= counts[bit] == mentions ? 1L << bit : 0;
     }
     empty = sum;
-    inAny = any;
-    inAll = all;
+    inAny = layouts.keySet().longStream().reduce(0, (a, b) -> a | b);
+    inAll = layouts.keySet().longStream().reduce(-1, (a, b) -> a & b);
+    least = layouts.keySet().longStream().mapToDouble(this::logExpected).min().orElse(0);
   }
 
-  /** Of so many mentions of each layout. */
-  static SourceProfile of(Map<Long, Integer> layouts) {
-    long mentions = 0;
-    long[] counts = new long[Long.SIZE];
-    for (Map.Entry<Long, Integer> layout : layouts.entrySet()) {
-      mentions += layout.getValue();
-      for (long rest = layout.getKey(); rest != 0; rest &= rest - 1) {
-        counts[Long.numberOfTrailingZeros(rest)] += layout.getValue();
-      }
-    }
-    SourceProfile profile = new SourceProfile(mentions, counts);
-    double least = Double.MAX_VALUE;
-    for (long layout : layouts.keySet()) {
-      if (profile.logExpected(layout) < least) {
-        least = profile.logExpected(layout);
-        profile.rarest = layout;
-      }
-    }
-    return profile;
-  }
-
-  /**
-   * A start for EM: so many mentions, a quarter of them as these are and the rest of one layout.
-   */
-  SourceProfile near(long layout, long count) {
-    long[] blended = new long[Long.SIZE];
-    Arrays.setAll(blended, bit -> 3 * count * (layout >> bit & 1) + count * counts[bit] / mentions);
-    return new SourceProfile(4 * count, blended);
-  }
-
-  /** The position of the profile that explains a layout best. */
+  /** The position of the profile that had a layout, or else of the one that explains it best. */
   public static int likeliest(List<SourceProfile> profiles, long layout) {
-    int best = 0;
-    double most = Double.NEGATIVE_INFINITY;
     for (int i = 0; i < profiles.size(); i++) {
-      double expected = profiles.get(i).logExpected(layout);
-      if (expected > most) {
-        most = expected;
-        best = i;
+      if (profiles.get(i).layouts.containsKey(layout)) {
+        return i;
       }
+    }
+    int best = 0;
+    for (int i = 1; i < profiles.size(); i++) {
+      best =
+          profiles.get(i).logExpected(layout) > profiles.get(best).logExpected(layout) ? i : best;
     }
     return best;
   }
 
+  /** With another's layouts too, which it does not have. */
+  SourceProfile with(SourceProfile other) {
+    Long2IntMap both = new Long2IntLinkedOpenHashMap(layouts);
+    both.putAll(other.layouts);
+    return new SourceProfile(both);
+  }
+
   long mentions() {
     return mentions;
+  }
+
+  Long2IntMap layouts() {
+    return layouts;
   }
 
   /** The log of how many of the sample's mentions should have this source and layout. */
@@ -104,24 +92,29 @@ public final class SourceProfile {
     return sum;
   }
 
+  /** Of its own mentions' layouts, but for a constant. */
+  double logLikelihood() {
+    double sum = 0;
+    for (Long2IntMap.Entry layout : layouts.long2IntEntrySet()) {
+      sum += layout.getIntValue() * logExpected(layout.getLongKey());
+    }
+    return sum;
+  }
+
   public boolean isFamiliar(long layout) {
-    return (layout & ~inAny) == 0
-        && (inAll & ~layout) == 0
-        && logExpected(layout) >= logExpected(rarest);
+    return (layout & ~inAny) == 0 && (inAll & ~layout) == 0 && logExpected(layout) >= least;
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(mentions).fixed64(rarest);
-    Arrays.stream(counts).forEach(out::varint);
+    out.varint(layouts.size());
+    layouts.forEach((layout, count) -> out.signed(layout).varint(count));
   }
 
   public static SourceProfile read(ByteReader in) {
-    long mentions = in.varint();
-    long rarest = in.fixed64();
-    long[] counts = new long[Long.SIZE];
-    Arrays.setAll(counts, bit -> in.varint());
-    SourceProfile profile = new SourceProfile(mentions, counts);
-    profile.rarest = rarest;
-    return profile;
+    Long2IntMap layouts = new Long2IntLinkedOpenHashMap();
+    for (int left = in.items(); left > 0; left--) {
+      layouts.put(in.signed(), in.count());
+    }
+    return new SourceProfile(layouts);
   }
 }
