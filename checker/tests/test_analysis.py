@@ -322,3 +322,14 @@ class Quarantine(AnalysisTest):
         self.noticed_by(quarantine.faults_quarantine_nothing)
         self.record.events["failing"] = {"event": "failing", "ids": ["c"], "end": 0}
         self.is_allowed()
+
+
+class Upgrade(AnalysisTest):
+    def test_only_an_upgrade_may_add_a_figure_and_none_may_change_one(self):
+        later = self.record["pinned 1"]
+        later["body"]["quarantined"] = 0
+        self.noticed_by(whole.figures_never_change)
+        self.record.events["upgrade"] = {"event": "upgrade", "end": later["start"]}
+        self.is_allowed()
+        later["body"]["score"] += 1
+        self.noticed_by(whole.figures_never_change)

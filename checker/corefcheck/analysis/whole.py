@@ -2,15 +2,21 @@
 
 import bisect
 import collections
+import math
 
 from ..record import Version
 from .history import NOT_READ, Violation
 
 
 def figures_never_change(history):
+    """A newer version may say more of an old epoch, but nothing else. Each version's own answers are all alike."""
+    upgraded = min((event["end"] for event in history.of("upgrade")), default=math.inf)
+    first_of_version = {}
     for exchange in history.answers("latest", "snapshot"):
-        if exchange["body"] != (first := history.snapshots[exchange["epoch"]]):
-            yield Violation("whole", f"one epoch was described as {first} and as {exchange['body']}", exchange)
+        body, first = exchange["body"], history.snapshots[exchange["epoch"]]
+        alike = first_of_version.setdefault((exchange["epoch"], exchange["end"] > upgraded), body)
+        if body != alike or not first.items() <= body.items():
+            yield Violation("whole", f"one epoch was described as {first} and as {body}", exchange)
 
 
 def one_question_has_one_answer_in_an_epoch(history):
