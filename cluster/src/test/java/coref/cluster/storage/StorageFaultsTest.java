@@ -214,6 +214,7 @@ class StorageFaultsTest {
         drain.begin();
         Rig.await("the drain", () -> drain.duties().isEmpty());
       }
+      assertThat(rig.node(3).path("logs/bookie.log")).content().contains("Taking rebuilt copies");
       Rig.signal("KILL", rig.status(2).pid());
       Rig.await("children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
       Rig.signal("STOP", rig.pid(0, "bookie"));

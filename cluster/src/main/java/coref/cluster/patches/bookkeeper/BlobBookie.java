@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -32,6 +33,7 @@ public final class BlobBookie extends BookieImpl {
 
   private final BlobFiles blobs;
   private final RebuildRoom rebuildRoom;
+  private final AtomicBoolean sentRebuiltCopies = new AtomicBoolean();
   private final Executor syncs = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
 
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
@@ -72,6 +74,9 @@ public final class BlobBookie extends BookieImpl {
   public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
     long ledger = BlobFiles.ledgerOf(entry);
+    if (!sentRebuiltCopies.getAndSet(true)) {
+      LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.room() >> 20);
+    }
     if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !rebuildRoom.admitsABlob()) {
       long number = BlobFiles.numberOf(entry);
       entry.release();

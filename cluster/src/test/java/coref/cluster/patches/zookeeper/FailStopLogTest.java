@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.txn.ErrorTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,20 @@ final class FailStopLogTest {
   void aHoleThatASnapshotCoversDoesNoHarm() throws IOException {
     write(0x3_00000008L, 0x1_00000001L, 0x1_00000002L, 0x3_00000009L);
     assertThat(replay()).isEqualTo(0x3_00000009L);
+  }
+
+  /** ZooKeeper syncs a snapshot by way of a temporary file, which then takes its place. */
+  @Test
+  void aSnapshotIsSyncedThoughZooKeeperDoesNotAskForThat() throws IOException {
+    FailStopLog log = new FailStopLog(dir);
+    Path temporary = Files.createFile(log.getSnapDir().toPath().resolve("snapshot.0.tmp"));
+    ZooKeeperServer server = new ZooKeeperServer(log);
+    server.setZKDatabase(new ZKDatabase(log));
+
+    server.takeSnapshot(/* syncSnap= */ false);
+
+    assertThat(temporary).doesNotExist();
+    log.close();
   }
 
   private void write(long snapshot, long... transactions) throws IOException {
