@@ -78,6 +78,9 @@ a round's answers at one instant. `CautiousPeer`, which gathers the answers, and
 questions. The log and the status name the voters that are awaited. The operator's way out was `trust-disk`, which switched the whole rule off for as long as it was set. It is now
 `lost-voters=ADDRESS`: that voter counts as one that answered with an empty disk, a case that the model covers.
 
+**On processes.** The outside check's scene, on five local nodes under load with the fifth 90 s late, lost 1,140 of 2,670 mentions at `f378582`. With rule 6 (`81ea9c6` and later) it lost none on five seeds, no read
+went backwards, and no epoch had two contents. `VoterFaultsTest` has it with voters alone.
+
 ## Bookies
 
 They need no such rule, since no decision rests on a bookie's "never saw it". A stream's length is in ZooKeeper, a blob is closed by its writer, and BookKeeper's recovery, which would end a ledger

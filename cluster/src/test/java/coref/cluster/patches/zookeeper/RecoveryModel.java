@@ -215,7 +215,7 @@ final class RecoveryModel {
 
   private Allowed decide(Question question) {
     List<VoterStatus> all = statuses(question.answers);
-    long self = question.asker + 1;
+    long self = question.asker + 1L;
     Allowed allowed = new Allowed(new HashSet<>(), new HashSet<>());
     for (int subset = 0; subset < 1 << all.size(); subset++) {
       int bits = subset;
