@@ -50,6 +50,8 @@ Six local nodes, 24 shards, 62,000 generated mentions (`--seed 2`), on a shared,
 
 Each export verified, and sending the sources again brought every mention back. In an earlier run of the fourth fault, with another seed, 291 mentions had lost both their assignment and their entity's row, and got new entities.
 
+On five nodes, putting one of the three `bookie/` folders back let epochs go on after 31 s with nothing lost. With the distributor killed in the middle of a salvage, its successor finished it, in 60 s in all.
+
 ## What it does not do
 
 - It cannot name lost mentions: their ids were only in what is lost. Nor can it see that a lost segment held a newer revision, or the revocation of a decision.

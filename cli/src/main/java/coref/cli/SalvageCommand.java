@@ -53,7 +53,9 @@ final class SalvageCommand implements Callable<Integer> {
       }
       JsonNode epochs = client.get("/v1/status/epochs").path("epochs");
       String error = epochs.path("error").asText("");
-      if (!error.equals(failure) && !error.endsWith(lost.path("advice").asText())) {
+      if (!error.isEmpty()
+          && !error.equals(failure)
+          && !error.endsWith(lost.path("advice").asText())) {
         progress.println("The last attempt failed, and is repeated: " + error);
       }
       failure = error;
