@@ -54,6 +54,7 @@ exactly the poison in quarantine, and `verify` passed before and after the retry
 | the same | 20 | try the model on each mention first (`7efa6c7`) | 2 s, with 20 | 2 s |
 | a task runs out of memory | 1 | bisection (`9743eca`) | 16 s | 16 s |
 | the distributor does | 1 | bisection (`b2d28bc`) | 25 s | 25 s |
+| the same on a local cluster, with a day of only four mentions (`--nodes 3 --mentions 100`) | 1 | six distributors died in turn (`f7440ad`) | 207 s | 207 s |
 
 Bisection alone pays several passes for each mention at fault, and a bug in a parser hits many. So recovery passes catch the model's exceptions mention by
 mention. Any other bug that hits hundreds of mentions is still slow to sift: epochs keep coming, but innocent mentions wait alone meanwhile.
