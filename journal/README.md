@@ -19,6 +19,9 @@ and some throwaway prototypes from before this repository.
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
+- [Counting words over the whole corpus](counting-the-whole-corpus.md)
+- [Values that turn common, and sources that come late](values-that-turn-common.md)
+- [Mentions in one document](mentions-in-one-document.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
 - [Making the rivals strong](strong-rivals.md)
 
@@ -26,6 +29,7 @@ and some throwaway prototypes from before this repository.
 
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
+- [Taking a sealed entity apart](taking-entities-apart.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [loading a base without a refit](loading-a-base.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
