@@ -22,7 +22,7 @@ and gives a bonus only as far as they are alike more often than relatives are. T
 | patentsview_inventors | .917 / .936, .871 | .922 / .937, .896 |
 
 The worst false merge of patentsview_inventors fell from 1,260 mentions to 370. In the news the gain costs a tenth of precision. That profile names whole families in one article, so many short names
-are true guesses; we did not count how much of the loss that explains. **We had no real news with documents,** so the bonus is tested only on a generator that we wrote for it.
+are true guesses. At `e53f0d3` (.859 / .889) those were a quarter of the misplaced mentions, and half of such guesses were wrong. **We had no real news with documents,** so the bonus is tested only on a generator that we wrote for it.
 
 **What it costs.** A person's summary grows with each mention, where the rest of it grows only with distinct values. That is why companies, which may have millions, are left out. In a register
-a mention with a birth date or an identifier is left out too: the factor gained .001 there, for about 5% of the CPU.
+a mention with a birth date or an identifier is left out too: the factor gained .001 there, for about 5% of the CPU in one noisy run.

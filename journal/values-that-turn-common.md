@@ -29,7 +29,7 @@ We first meant to count in Gather. But by then the entities have formed, and a d
 
 RESULTS
 
-**What it costs.** An epoch that amends the model scans all mentions, since no index leads from a value to all of its holders. At about 5 µs each that would be 15 s on a
+**What it costs.** An epoch that amends the model scans all mentions, since no index leads from a value to all of its holders. At the 6.5 µs that all features cost, that would be at most 20 s on a
 node of 3 million (extrapolated). A vast corpus has under-rated names every day, so a name must be on a millionth of the corpus to count.
 Three generated corpora of 400,000 and six days each amended nothing but the planted placeholder. A value never leaves the list, so 64 bogus mentions can
 spoil a true identifier. Fewer than that go unnoticed.

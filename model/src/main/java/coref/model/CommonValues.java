@@ -64,7 +64,7 @@ public final class CommonValues {
 
   /** Whether the mention is weighed differently under the other list. */
   public boolean differsFor(Mention mention, CommonValues other) {
-    Features features = Features.of(mention);
+    Features features = Features.withoutFields(mention);
     boolean person = mention.type() == Mention.Type.PERSON;
     long name = nameOf(features, person);
     return bearers.get(name) != other.bearers.get(name)

@@ -22,7 +22,7 @@ import java.util.List;
 public record ValueUse(long value, long bearer, long expected) {
   /** With a null model, which expects nothing of any name, only that of the identifier. */
   public static List<ValueUse> of(Mention mention, Model model) {
-    Features features = Features.of(mention);
+    Features features = Features.withoutFields(mention);
     boolean person = mention.type() == Mention.Type.PERSON;
     CommonValues common = model == null ? CommonValues.NONE : model.commonValues();
     List<ValueUse> uses = new ArrayList<>(2);

@@ -32,6 +32,15 @@ public record Features(
   private static final Set<String> NO_DATES = Set.of("1900", "190001", "19000101");
 
   public static Features of(Mention mention) {
+    return read(mention, true);
+  }
+
+  /** The same with no fields, which are most of the work. */
+  public static Features withoutFields(Mention mention) {
+    return read(mention, false);
+  }
+
+  private static Features read(Mention mention, boolean withFields) {
     boolean person = mention.type() == Mention.Type.PERSON;
     Name name = Name.of(mention);
     String birthDate = null;
@@ -51,12 +60,14 @@ public record Features(
         identifier = identifier(value);
       } else if (person && key.equals("gender")) {
         gender = GENDERS.getOrDefault(Words.joined(value), gender);
-      } else if (fields.size() < MOST_FIELDS) {
+      } else if (withFields && fields.size() < MOST_FIELDS) {
         addIfAny(reader.attribute(key, value), fields);
       }
     }
     if (mention.context() != null) {
-      addIfAny(reader.context(mention.context(), name), fields);
+      if (withFields) {
+        addIfAny(reader.context(mention.context(), name), fields);
+      }
       birthDate =
           person && birthDate == null ? Statements.birthDate(mention.context(), name) : birthDate;
       String stated =
