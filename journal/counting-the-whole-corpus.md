@@ -31,10 +31,13 @@ A count-min sketch in the model would have needed no exchange. But a thousand sh
 
 | B-cubed precision / recall / F1 | the sample alone | with counts |
 | --- | --- | --- |
-FIGURES
+| 4 million, ordinary | .9685 / .9347 / .9513 | .9680 / .9370 / .9523 |
+| 4 million, mixed | .9657 / .9293 / .9472 | .9666 / .9310 / .9485 |
+| one clan in 200 of 100 million, mixed | .9669 / .9238 / .9449 | .9642 / .9318 / .9477 |
 
 The cut is `bench/vast/run X 100000000 200 mixed`, which leaves both models in X. The others are `coref generate --mentions 4000000 --seed 11` and `coref resolve`, with `Sample.THIN` raised for the first column.
-One run each, on a shared, busy 32-core VM. The model grew from 0.4 to 3.6 MB.
+One run each, on a shared, busy 32-core VM. The model of the cut grew from 0.4 to 3.6 MB, and `resolve` of 4 million took 5 to 6% more CPU.
+Pairwise F1 rose by .001 at 4 million, and from .881 to .890 on the cut. The worst false merge of the ordinary corpus grew from 204 misplaced mentions to 358; the other two shrank a little.
 
 **The gain is small,** and part of it is paid in precision. It grows with the corpus, as it should, but we did not measure beyond 100 million. Addresses, telephones and associates
 still have the sample's rarities: counting them would read every attribute twice, and send ten times as much. The larger loss at a billion is the search's, and is untouched.

@@ -156,6 +156,10 @@ public final class Model {
     return type == Mention.Type.PERSON ? persons : companies;
   }
 
+  public Sources sources() {
+    return sources;
+  }
+
   public CommonValues commonValues() {
     return common;
   }

@@ -87,6 +87,18 @@ public final class Sources {
     return candidates.get(SourceProfile.likeliest(candidates, layout)).isFamiliar(layout);
   }
 
+  /** Whether the sample had a mention with just this layout. */
+  public boolean hasSeen(Mention mention) {
+    long layout = layout(mention);
+    return profiles.get(mention.type().ordinal()).stream().anyMatch(source -> source.had(layout));
+  }
+
+  /** By Good-Turing: the share of further mentions of these sources that are not seen. */
+  public double unseenShare() {
+    return profiles.stream().flatMap(List::stream).mapToDouble(SourceProfile::seenOnce).sum()
+        / (1 + profiles.stream().flatMap(List::stream).mapToLong(SourceProfile::mentions).sum());
+  }
+
   private long layout(Mention mention) {
     long layout = 0;
     for (String key : mention.attrs().keySet()) {

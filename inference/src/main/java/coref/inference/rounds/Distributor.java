@@ -102,7 +102,7 @@ public final class Distributor {
     long score = state.score() + totals.get(Counts.GAIN);
     Fitted model = state.model();
     if (!refitted) {
-      model = model.withArrived(SourceGrowth.add(model.arrived(), dispatched));
+      model = SourceGrowth.add(model, dispatched, totals.get(Counts.ADDED), models);
     }
     state = new State(model, state.generation(), score, state.refit());
     if (recovery != null) {

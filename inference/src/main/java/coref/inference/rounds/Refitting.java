@@ -188,8 +188,7 @@ final class Refitting {
         || (state.refit == null
             && (size.mentions < state.model.madeFor()
                 || isOutgrown(state.model, previous, size)
-                || SourceGrowth.hasUnfamiliar(state.model, size.mentions)
-                || SourceGrowth.hasDoubled(state.model, models, size.mentions)))) {
+                || SourceGrowth.callsForFit(state.model, models, size.mentions)))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
     }
     RefitRoom room = models.roomForRefit();

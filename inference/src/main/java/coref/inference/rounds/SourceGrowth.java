@@ -11,9 +11,20 @@ import java.util.TreeMap;
 /**
  * Notices a kind of source that the model was not fitted to, or only to the beginning of. Such a
  * source may be far too small to show in the growth of the corpus.
+ *
+ * <p>Any source has some mentions that are laid out as none in its sample was. So those are counted
+ * by a cumulative sum (CUSUM) of their excess over the usual share, which never falls below 0.
  */
 final class SourceGrowth {
   private static final String ARRIVED = "arrived of kind ";
+
+  /** Beside the model's kinds: a layout that the sample lacked, though it may be a likely one. */
+  private static final int UNSEEN = -1;
+
+  /** The shares of new mentions that may be unfamiliar, and unseen beyond what the fit expects. */
+  private static final double USUALLY_UNFAMILIAR = 2e-3;
+
+  private static final double USUALLY_UNSEEN = 0.1;
 
   /** One new mention in so many is classified. */
   private static final int ONE_IN = 8;
@@ -32,12 +43,15 @@ final class SourceGrowth {
       if (kind != Model.MAIN_SOURCE) {
         tally.add(ARRIVED + kind, ONE_IN);
       }
+      if (!model.sources().hasSeen(mention)) {
+        tally.add(ARRIVED + UNSEEN, ONE_IN);
+      }
     }
   }
 
-  /** The mentions of each {@linkplain Model#kindOf kind} so far, and those of the tally. */
-  static Map<Integer, Long> add(Map<Integer, Long> arrived, Tally tally) {
-    Map<Integer, Long> all = new TreeMap<>(arrived);
+  /** Adds an epoch's tally, of so many new mentions, to what has arrived since the fit. */
+  static Fitted add(Fitted fitted, Tally tally, long added, Models models) {
+    Map<Integer, Long> all = new TreeMap<>(fitted.arrived());
     tally
         .sums()
         .forEach(
@@ -46,23 +60,27 @@ final class SourceGrowth {
                 all.merge(Integer.valueOf(name.substring(ARRIVED.length())), count, Long::sum);
               }
             });
-    return all;
+    double unseen = USUALLY_UNSEEN + models.load(fitted.address()).sources().unseenShare();
+    all.computeIfPresent(UNSEEN, (kind, sum) -> sum - Math.round(unseen * added));
+    all.computeIfPresent(
+        Model.UNFAMILIAR, (kind, sum) -> sum - Math.round(USUALLY_UNFAMILIAR * added));
+    all.values().removeIf(sum -> sum <= 0);
+    return fitted.withArrived(all);
   }
 
-  /**
-   * Whether notably many mentions are of no source that the model knows. Any source has a few that
-   * are laid out as none in its sample was, so the bar rises with what has come since the fit.
-   */
+  /** Whether notably many mentions cannot be of any source that the model knows. */
   static boolean hasUnfamiliar(Fitted fitted, long mentions) {
-    long since = mentions - fitted.corpusSize();
-    return isNotable(fitted.arrived().getOrDefault(Model.UNFAMILIAR, 0L), mentions + since);
+    return isNotable(fitted.arrived().getOrDefault(Model.UNFAMILIAR, 0L), mentions);
   }
 
-  /** Whether a notable source, other than the main one, has at least doubled since the fit. */
-  static boolean hasDoubled(Fitted fitted, Models models, long mentions) {
+  /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
+  static boolean callsForFit(Fitted fitted, Models models, long mentions) {
     return fitted.arrived().entrySet().stream()
-        .filter(kind -> kind.getKey() != Model.UNFAMILIAR && isNotable(kind.getValue(), mentions))
-        .anyMatch(kind -> kind.getValue() >= models.load(fitted.address()).fittedOf(kind.getKey()));
+        .filter(kind -> isNotable(kind.getValue(), mentions))
+        .anyMatch(
+            kind ->
+                kind.getKey() <= Model.UNFAMILIAR
+                    || kind.getValue() >= models.load(fitted.address()).fittedOf(kind.getKey()));
   }
 
   private static boolean isNotable(long arrived, long mentions) {

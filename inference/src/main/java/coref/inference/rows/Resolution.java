@@ -88,7 +88,7 @@ public record Resolution(
    *
    * @param madeFor the size of the corpus that its weights assume
    * @param arrived since it was fitted or last tried: about how many mentions of each {@linkplain
-   *     coref.model.Model#kindOf kind} but the main one
+   *     coref.model.Model#kindOf kind} but the main one, as {@code SourceGrowth} counts them
    */
   public record Fitted(
       String version,

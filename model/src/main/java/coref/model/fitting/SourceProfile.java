@@ -75,7 +75,16 @@ public final class SourceProfile {
     return new SourceProfile(both);
   }
 
-  long mentions() {
+  public boolean had(long layout) {
+    return layouts.containsKey(layout);
+  }
+
+  /** How many layouts only one mention had. */
+  public long seenOnce() {
+    return layouts.values().intStream().filter(count -> count == 1).count();
+  }
+
+  public long mentions() {
     return mentions;
   }
 
