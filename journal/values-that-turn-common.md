@@ -27,11 +27,14 @@ different bearers, it is shared. That needs no partition, is the same if a file 
 The uses are sent by Read and counted in Admit's task, so there is no further exchange, and the model is amended before the search sees the mentions.
 We first meant to count in Gather. But by then the entities have formed, and a day with 5 million placeholders would have to take a giant apart.
 
-RESULTS
+| the 5,000 companies, and 5,000 people under one name | entities of companies | of people | the largest |
+| --- | --- | --- | --- |
+| `serve`, seeds 1 and 2, at `0a389e2` | 5,000 | 5,000 | 1 |
+| a local cluster of three, seed 3, at `0ad6e7b` | 5,000 | 4,995 | 2 |
 
 **What it costs.** An epoch that amends the model scans all mentions, since no index leads from a value to all of its holders. At the 6.5 µs that all features cost, that would be at most 20 s on a
 node of 3 million (extrapolated). A vast corpus has under-rated names every day, so a name must be on a millionth of the corpus to count.
-Three generated corpora of 400,000 and six days each amended nothing but the planted placeholder. A value never leaves the list, so 64 bogus mentions can
+Three generated corpora of 400,000 mentions and six days amended nothing but the planted placeholder. A value never leaves the list, so 64 bogus mentions can
 spoil a true identifier. Fewer than that go unnoticed.
 
 ## A new kind of source
