@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+from ..waiting import wait_for
 from . import outages, storage
 from .moments import MOMENTS, await_moment
 
@@ -43,7 +44,11 @@ def old_disks_and_a_late_voter(scene):
     down, copies = voters[:2], {node: storage.copy_disk(scene, node) for node in voters[2:4]}
     outages.kill_together(down)
     with scene.fault(down, what="two voters down"):
-        scene.expect_progress(cluster.others(*down))
+        if len(cluster.nodes) > len(voters):
+            scene.expect_progress(cluster.others(*down))
+        else:  # With no spare node, the voters would shrink to three after --lost-after.
+            epoch = scene.workload.readers.newest
+            wait_for(lambda: scene.workload.readers.newest >= epoch + 2, 24)
     if len(scene.expect("there are voters", cluster.voters)) < 4:
         shutil.rmtree(copies.popitem()[1])  # The two were given up, and of three voters only one may be stale.
     outages.kill_together(cluster.nodes)
