@@ -1,6 +1,9 @@
 package coref.spark;
 
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
@@ -18,18 +21,25 @@ final class TaskFailures extends SparkListener {
   private static final Pattern OUT_OF_MEMORY =
       Pattern.compile("OutOfMemoryError|OOMKilled|(?:code|status):? (?:52|3)\\b");
 
-  /** Spark would go on, and each death has it recompute all that the executor held. */
-  private static final int MAX_EXECUTORS_OUT_OF_MEMORY = 2;
+  /**
+   * A lack of memory, or a bug, is believed once so many executors have met it. Spark would go on:
+   * recompute all that each dead executor held, or wait for a node that has to fetch the shard.
+   */
+  private static final int MAX_FAILED_EXECUTORS = 2;
 
   private final Set<String> executorsOutOfMemory = new HashSet<>();
+  private final Map<String, Set<String>> executorsWithBugByTask = new HashMap<>();
   private Future<?> job;
   private String reason;
+  private Throwable thrown;
 
-  /** Forgets earlier failures, and cancels this job if it keeps running out of memory. */
+  /** Forgets earlier failures, and cancels this job if trying again seems useless. */
   synchronized void watch(Future<?> job) {
     this.job = job;
     reason = null;
+    thrown = null;
     executorsOutOfMemory.clear();
+    executorsWithBugByTask.clear();
   }
 
   @Override
@@ -41,6 +51,12 @@ final class TaskFailures extends SparkListener {
           failure.exception().isDefined()
               ? rootCause(failure.exception().get()).toString()
               : failure.className() + ": " + failure.description());
+      if (failure.exception().isDefined() && !involvesIo(failure.exception().get())) {
+        recordBug(
+            end.stageId() + "/" + end.taskInfo().partitionId(),
+            executor,
+            failure.exception().get());
+      }
     } else if (end.reason() instanceof ExecutorLostFailure lost) {
       record(executor, lost.toErrorString());
     }
@@ -50,10 +66,18 @@ final class TaskFailures extends SparkListener {
     if (executorsOutOfMemory.isEmpty()) {
       reason = latest;
     }
-    if (isOutOfMemory(latest)
-        && executorsOutOfMemory.add(executor)
-        && executorsOutOfMemory.size() == MAX_EXECUTORS_OUT_OF_MEMORY
-        && job != null) {
+    if (isOutOfMemory(latest)) {
+      count(executorsOutOfMemory, executor);
+    }
+  }
+
+  private synchronized void recordBug(String task, String executor, Throwable bug) {
+    thrown = bug;
+    count(executorsWithBugByTask.computeIfAbsent(task, any -> new HashSet<>()), executor);
+  }
+
+  private void count(Set<String> failed, String executor) {
+    if (failed.add(executor) && failed.size() == MAX_FAILED_EXECUTORS && job != null) {
       job.cancel(true);
     }
   }
@@ -67,11 +91,16 @@ final class TaskFailures extends SparkListener {
         stage,
         outOfMemory ? "an executor ran out of memory: " + firstLine : firstLine,
         outOfMemory,
-        fromSpark);
+        thrown == null ? fromSpark : thrown);
   }
 
   private static boolean isOutOfMemory(String reason) {
     return OUT_OF_MEMORY.matcher(reason).find();
+  }
+
+  /** Such a failure may be the node's own, as with a full disk. */
+  private static boolean involvesIo(Throwable failure) {
+    return failure != null && (failure instanceof IOException || involvesIo(failure.getCause()));
   }
 
   private static Throwable rootCause(Throwable failure) {

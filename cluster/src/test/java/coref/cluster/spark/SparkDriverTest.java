@@ -269,6 +269,23 @@ class SparkDriverTest {
     assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
+  @Test
+  @Order(11)
+  void aBugThatShowsOnTwoExecutorsIsNotTriedOnAThird() throws Exception {
+    String runs = Files.createDirectory(dir.resolve("runs")).toString();
+    Stage buggy =
+        (shard, mail, tally) -> {
+          if (shard.index() == 0) {
+            new File(runs, NodeExecutor.ofThisProcess().node()).mkdir();
+            throw new ArithmeticException("a bug");
+          }
+        };
+    assertThatThrownBy(() -> epoch(rig.driver, buggy))
+        .hasMessageContaining("a bug")
+        .hasCauseInstanceOf(ArithmeticException.class);
+    assertThat(new File(runs).list()).hasSize(2);
+  }
+
   /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
   private void pauseInATask(Path inTask) throws Exception {
     ProcessHandle victim = rig.executor("node_1");
