@@ -78,6 +78,9 @@ a round's answers at one instant. `CautiousPeer`, which gathers the answers, and
 questions. The log and the status name the voters that are awaited. The operator's way out was `trust-disk`, which switched the whole rule off for as long as it was set. It is now
 `lost-voters=ADDRESS`: that voter counts as one that answered with an empty disk, a case that the model covers.
 
+Waiting for all made a new stall, which we found by reading. A voter whose files cannot be loaded deleted them only once a quorum served, and after a loss of power that quorum now waited for it.
+It now moves them aside once three others answer with sound files, and answers as an empty voter.
+
 **On processes.** The outside check's scene, on five local nodes under load with the fifth 90 s late, lost 1,140 of 2,670 mentions at `f378582`. With rule 6 (`81ea9c6` and later) it lost none on five seeds, no read
 went backwards, and no epoch had two contents. `VoterFaultsTest` has it with voters alone.
 

@@ -10,14 +10,18 @@ import coref.cluster.node.StatusPort;
 import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.patches.zookeeper.FourLetterWords;
 import coref.cluster.patches.zookeeper.VoterFolder;
+import coref.cluster.patches.zookeeper.Witnesses;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Logins;
 import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -111,7 +115,7 @@ public final class VoterMain {
             () -> peer.status().orElse(null))) {
       peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
-      startAfreshIfSafe(known);
+      startAfreshIfSafe(known, e);
       throw e;
     } finally {
       chores.shutdownNow();
@@ -123,16 +127,33 @@ public final class VoterMain {
         chores.scheduleWithFixedDelay(chore, pause.toMillis(), pause.toMillis(), MILLISECONDS);
   }
 
-  /** Files that ZooKeeper cannot load are of no use while a quorum runs without them. */
-  private void startAfreshIfSafe(Ensemble known) throws IOException {
+  /**
+   * Files that ZooKeeper cannot load are of no use while a quorum runs without them. And after a
+   * loss of power the others would wait for ever for this voter, so it then answers as an empty
+   * one.
+   */
+  private void startAfreshIfSafe(Ensemble known, RuntimeException failure) throws IOException {
+    if (peer.status().isPresent()) {
+      return;
+    }
+    Collection<VoterStatus> heard = VoterStatus.askAll(known, node.secret()).values();
     long running =
-        VoterStatus.askAll(known, node.secret()).values().stream()
+        heard.stream()
             .filter(voter -> voter.serving() && known.byId().containsKey(voter.id()))
             .count();
-    if (peer.status().isEmpty() && running >= known.quorum()) {
+    if (running >= known.quorum()) {
       log.error("Cannot load this voter's files. Deleting them, to copy the leader's");
       folder.delete();
+    } else if (isOfReading(failure)
+        && Witnesses.of(known, id, heard, Set.of()).canDoWithoutSelf()) {
+      log.error("Cannot load this voter's files", failure);
+      folder.setAsideAndHalt("what ZooKeeper can load");
     }
+  }
+
+  /** ZooKeeper wraps such a failure, and one to open a port. */
+  private static boolean isOfReading(RuntimeException failure) {
+    return failure.getCause() instanceof IOException cause && !(cause instanceof SocketException);
   }
 
   /** The node was replaced as a voter and chosen again, before its supervisor noticed. */

@@ -162,6 +162,31 @@ class VoterFaultsTest {
     }
   }
 
+  /** The others have restarted too, and so wait to hear from it. */
+  @Test
+  void aVoterThatCannotLoadItsFilesDoesNotKeepTheOthersWaiting() throws Exception {
+    try (Voters voters = new Voters(dir, 3)) {
+      ZooKeeper session = voters.session(2);
+      create(session, "/kept", 0);
+      awaitLoggedByAll(voters, session);
+      voters.kill(1, 2, 3);
+      Files.writeString(folder(voters, 1).resolve("version-2/currentEpoch"), "damaged");
+      voters.start(2);
+      voters.start(3);
+
+      Rig.await(
+          "voter 1 to serve",
+          () -> {
+            if (!voters.runs(1)) {
+              voters.start(1);
+            }
+            return voters.status(1).filter(VoterStatus::serving).isPresent();
+          });
+      assertThat(has(voters.session(1), "/kept")).isTrue();
+      assertThat(folder(voters, 1).resolve("differed/currentEpoch")).hasContent("damaged");
+    }
+  }
+
   /** Of voters that are level, the one with the highest id would be elected. */
   @Test
   void aVoterWhoseTreeDiffersFromItsOwnLogDoesNotLead() throws Exception {

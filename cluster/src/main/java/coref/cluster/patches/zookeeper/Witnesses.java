@@ -35,10 +35,10 @@ import java.util.Set;
  * @param lost the voters whose disks the operator has declared gone. If silent, each counts as a
  *     voter with an empty disk
  */
-record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others, Set<Address> lost) {
+public record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others, Set<Address> lost) {
 
   /** Leaves out the voter itself, and those that have no vote yet. */
-  static Witnesses of(
+  public static Witnesses of(
       Ensemble ensemble, long self, Collection<VoterStatus> heard, Set<Address> lost) {
     return new Witnesses(
         ensemble,
@@ -114,7 +114,7 @@ record Witnesses(Ensemble ensemble, long self, List<VoterStatus> others, Set<Add
   }
 
   /** Whether this voter's disk can go: all that it acknowledged is in the sound tree of another. */
-  boolean canDoWithoutSelf() {
+  public boolean canDoWithoutSelf() {
     return others.stream().filter(it -> it.history().term() > 0 && it.agreement() == SAME).count()
         > ensemble.size() - ensemble.quorum();
   }
