@@ -54,6 +54,11 @@ public final class RestoreClient {
     Export first = new Export(folders.get(0));
     String export = nameOf(first, above);
     if (!isUnderWay(export)) {
+      if (folders.size() != first.header().parts()) {
+        throw refusal(
+            "Expected each of %d slices once, and got %d. Name all their folders, or use --some-slices."
+                .formatted(first.header().parts(), folders.size()));
+      }
       progress.accept("Checking the export.");
       verifier.verify(folders, first.canBeScored());
       abort();
