@@ -70,6 +70,8 @@ class ModelTest {
           Zenith Solar B.V. (NL)       | Zenith Solar BV - Hengelo
           Zenith & Sons Ltd            | The Zenith and Sons Limtied
           Gist-Brocades N.V.           | Gistbrocades NV
+          Zenith Solar N.V.            | Koninklijke Zenith Solar N.V.
+          Zenith Solar N.V.            | ZENITH SOLAR N.V. TE UTRECHT
           Vostok LLC                   | ООО Восток
           Flux Medical Sp. z o.o.      | FLUX MEDICAL SPÓŁKA Z OGRANICZONĄ ODPOWIEDZIALNOŚCIĄ
           Zenith Solar Ltd             | Nadir Ltd (formerly Zenith Solar Ltd)

@@ -133,6 +133,23 @@ class NamesTest {
     assertThat(large.gain(Register.sum(MODEL, strangers))).isNegative();
   }
 
+  @Test
+  void aRegisterThatShowsNoRelativesIsNotTakenToHaveNone() {
+    Register register = new Register(7);
+    List<Mention> parents = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      String name = register.word() + " Holdings Ltd";
+      String address = i + " " + register.word() + " Road";
+      String number = register.number();
+      for (int filing = 0; filing < 3; filing++) {
+        parents.add(company(name, "address", address, "identifier", number));
+      }
+    }
+    Model model = Register.fit(parents);
+    Summary parent = model.summarize(company("Vexley Holdings Ltd", HOME));
+    assertThat(parent.gain(model.summarize(company("Vexley Haulage Ltd", HOME)))).isNegative();
+  }
+
   @ParameterizedTest
   @CsvSource({"07712346", "59930217"})
   void aLargeEntityDoesNotSwallowOneWithItsOwnIdentifier(String own) {

@@ -149,12 +149,15 @@ final class Alignment {
 
   /**
    * The words that one name lacks cost their rarity, so the corpus's boilerplate is cheap. At the
-   * end, where names are cut short, they cost half. A number tells two of a series apart.
+   * end, where names are cut short, they cost half. A number tells two of a series apart. A
+   * complete name lacks nothing but a word before its brand, such as "Royal", or words after the
+   * other's legal form.
    */
   private Relation shortened(Wording shorter, Wording longer, int loose, Relation ifHarmless) {
     boolean atEnd =
         Integer.bitCount(loose) + Integer.numberOfTrailingZeros(loose) == longer.words.length;
-    boolean harmless = !shorter.isComplete() || (atEnd && longer.shape == Shape.CONTINUED);
+    boolean harmless =
+        !shorter.isComplete() || (atEnd ? longer.shape == Shape.CONTINUED : loose == 1);
     double rarest = 0;
     for (int rest = loose; rest != 0 && harmless; rest &= rest - 1) {
       String word = longer.words[Integer.numberOfTrailingZeros(rest)];

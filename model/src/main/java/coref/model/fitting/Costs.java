@@ -1,5 +1,6 @@
 package coref.model.fitting;
 
+import coref.model.Model;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Noise;
 import coref.model.factors.Relation;
@@ -16,9 +17,6 @@ import java.util.List;
  * the other factors take all that for proof.
  */
 final class Costs {
-  /** The share of a mention's circumstances that a relative has too. */
-  private static final double RELATIVES_SHARE = 0.45;
-
   /** The share of a mention's lists and text that a large entity has by chance. */
   private static final double CHANCE_SHARE = 0.8;
 
@@ -70,8 +68,9 @@ final class Costs {
       coded += features.hasCode() ? 1 : 0;
     }
     int count = some.size() + 1;
-    fromRelatives =
-        RELATIVES_SHARE * lookalikes.strictness() * Math.max(weights.unique(), all / count);
+    // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
+    double surplus = all / count - (double) weights.against() / Model.NAT;
+    fromRelatives = lookalikes.strictness() * Math.max(weights.unique() / 2, surplus);
     byChance = CHANCE_SHARE * listsAndText / count;
     boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);
     identifying = identified ? lookalikes.identifying() : 0;

@@ -20,13 +20,11 @@ import java.util.function.Predicate;
  * name or a date, and relatives differ in both, so the sample can tell which. It takes no
  * partition, so a search that has merged the households cannot hide them.
  *
- * @param strictness from 0, if such a conflict is mere noise, to 1, if it marks a relative
+ * @param strictness the share of such conflicts of names that mark a relative, and are no mere
+ *     noise
  * @param identifying from 0, if identifiers differ from filing to filing, to 1
  */
 record Lookalikes(double strictness, double identifying) {
-  /** At this share of relatives, strictness is a half. */
-  private static final double RELATIVES = 0.02;
-
   /** At this share of conflicts between mentions of one name, identifiers count half. */
   private static final double UNSTEADY = 0.4;
 
@@ -57,19 +55,20 @@ record Lookalikes(double strictness, double identifying) {
         sample,
         weights,
         one -> one.birthDate() != null,
-        (one, other) ->
-            relatives.count(
-                differ(Trait.BIRTH_DATE, one, other, weights)
-                    && differ(Trait.NAME, one, other, weights)));
+        (one, other) -> {
+          if (differ(Trait.NAME, one, other, weights)) {
+            relatives.count(differ(Trait.BIRTH_DATE, one, other, weights));
+          }
+        });
     forEachPair(
         sample,
         weights,
         one -> one.identifier() != null,
         (one, other) -> {
           boolean conflict = differ(Trait.IDENTIFIER, one, other, weights);
-          boolean otherName = differ(Trait.NAME, one, other, weights);
-          relatives.count(conflict && otherName);
-          if (!otherName && TraitValues.of(Trait.NAME, one, weights).nats() > weights.unique()) {
+          if (differ(Trait.NAME, one, other, weights)) {
+            relatives.count(conflict);
+          } else if (TraitValues.of(Trait.NAME, one, weights).nats() > weights.unique()) {
             identifiers.count(conflict);
           }
         });
@@ -77,10 +76,9 @@ record Lookalikes(double strictness, double identifying) {
     double formal =
         sample.stream().filter(one -> one.features().name().qualifier() != null).count()
             / (sample.size() + 1.0);
-    double assumed = RELATIVES * (0.6 + (weights.person() ? 0 : 2 * formal * formal));
+    double assumed = (1 + (weights.person() ? 0 : 3 * formal * formal)) / 4;
     double unsteady = identifiers.value(0) / UNSTEADY;
-    double share = relatives.value(assumed) / RELATIVES;
-    return new Lookalikes(1 - fading(share), fading(unsteady * unsteady));
+    return new Lookalikes(relatives.value(assumed), fading(unsteady * unsteady));
   }
 
   /** From 1 at 0, through a half at 1, to 0. */
