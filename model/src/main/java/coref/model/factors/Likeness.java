@@ -31,7 +31,10 @@ final class Likeness {
       return Relation.SPELLING;
     }
     Relation misspelling = misspelling(shorter, longer, person);
-    boolean mayBeRomanized = misspelling == null && shorter.length() >= (person ? 2 : 5);
+    boolean mayBeRomanized =
+        misspelling == null
+            && shorter.length() >= (person ? 2 : 5)
+            && 2 * longer.length() <= 3 * shorter.length();
     return mayBeRomanized && areRomanizations(shorter, longer) ? Relation.TYPOS : misspelling;
   }
 

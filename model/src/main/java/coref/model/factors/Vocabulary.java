@@ -27,7 +27,7 @@ public record Vocabulary(boolean person, Rarities table) {
 
   /** The key of a word's rarity among the entities' commonest names. */
   public static long word(String word) {
-    return Hashes.of(word);
+    return Hashes.of(0, word.hashCode()); // A string remembers its hash code.
   }
 
   /** The key of two words that stand for each other, in either order. */

@@ -69,8 +69,13 @@ final class DeclaredNames {
   private static Matcher marker(Mention mention) {
     String text = mention.name();
     int from = mention.type() == Mention.Type.PERSON ? text.indexOf(' ') + 1 : 1;
+    // Most names have too few words to hold a marker, and are spared the pattern.
+    int second = text.indexOf(' ', from);
+    if (from == 0 || second < 0 || text.indexOf(' ', second + 1) < 0) {
+      return null;
+    }
     Matcher marker = MARKER.matcher(text);
-    return from > 0 && from < text.length() && marker.find(from) ? marker : null;
+    return marker.find(from) ? marker : null;
   }
 
   private static void add(

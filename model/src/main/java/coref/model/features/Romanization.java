@@ -12,6 +12,9 @@ public final class Romanization {
     "ks"
   };
 
+  /** Of the groups. At most places in a word, this shows that none begins. */
+  private static final String SECOND_LETTERS = "hscjz";
+
   /** For a to z. Voiced and unvoiced consonants are one, as in Korean and Chinese. */
   private static final String LETTERS = "apktafkhacklmnapkrstaffsas";
 
@@ -22,13 +25,11 @@ public final class Romanization {
     StringBuilder folded = new StringBuilder(word.length());
     for (int at = 0; at < word.length(); ) {
       char letter = word.charAt(at);
-      int group = 0;
-      while (group < GROUPS.length
-          && (GROUPS[group].charAt(0) != letter || !word.startsWith(GROUPS[group], at))) {
-        group += 2;
-      }
+      int group = groupAt(word, at);
       if (group < GROUPS.length) {
-        GROUPS[group + 1].chars().forEach(sound -> append((char) sound, folded));
+        for (int i = 0; i < GROUPS[group + 1].length(); i++) {
+          append(GROUPS[group + 1].charAt(i), folded);
+        }
         at += GROUPS[group].length();
       } else {
         // "W" before a vowel is "v" (Wladimir), and otherwise a vowel itself (Fawzi).
@@ -40,6 +41,18 @@ public final class Romanization {
     }
     int last = folded.length() - 1;
     return last > 1 && folded.charAt(last) == 'h' ? folded.substring(0, last) : folded.toString();
+  }
+
+  /** The index of the group that begins here, or else the number of all. */
+  private static int groupAt(String word, int at) {
+    char letter = word.charAt(at);
+    boolean possible = at + 1 < word.length() && SECOND_LETTERS.indexOf(word.charAt(at + 1)) >= 0;
+    int group = possible || letter == 'x' ? 0 : GROUPS.length;
+    while (group < GROUPS.length
+        && (GROUPS[group].charAt(0) != letter || !word.startsWith(GROUPS[group], at))) {
+      group += 2;
+    }
+    return group;
   }
 
   private static void append(char sound, StringBuilder folded) {
