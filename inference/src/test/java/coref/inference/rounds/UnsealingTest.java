@@ -47,7 +47,8 @@ final class UnsealingTest {
 
   @Test
   void comeApartAtARefit() {
-    fuse(strangers(0, 130), null);
+    // As companies they share no key with the base. One that joined them would unseal them sooner.
+    fuse(strangers(0, 130).stream().map(UnsealingTest::asCompany).toList(), null);
     resolver.resolve(source(List.of()));
     assertThat(entitiesOfStrangers()).as("before").isLessThan(30);
     resolver.advance(source(List.of()), true);
@@ -80,6 +81,11 @@ final class UnsealingTest {
 
   private List<Mention> strangers(int from, int to) {
     return IntStream.range(from, to).mapToObj(i -> people.mention("s" + i, 9000 + i, 0)).toList();
+  }
+
+  private static Mention asCompany(Mention person) {
+    return new Mention(
+        person.id(), null, Mention.Type.COMPANY, person.name(), person.attrs(), null);
   }
 
   private long entitiesOfStrangers() {
