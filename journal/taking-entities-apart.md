@@ -14,6 +14,9 @@ revised. We had planned three more stages and a second search in the same epoch.
 
 Those namesakes contradict each other in nothing. So after a refit we also unseal any entity that needs all eight sub-entities.
 
+That was not enough on a million, where the review takes several epochs: aminer_authors kept one entity of 339 mentions and several names (precision .896, against .953 when resolved
+together). Its id showed it to be a piece of a larger one. We take it that a visitor had split that before its turn, so that no piece had eight sub-entities. Now such a split unseals too, and after a refit so do contradictions of any kind: .953.
+
 **The trigger between refits.** Mentions unsealed by each of six days of 3%, on the ordinary profile, seed 5:
 
 | an eighth of the mentions contradict their sub-entity, and | base | | days that took a second epoch |

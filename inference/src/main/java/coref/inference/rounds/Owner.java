@@ -126,6 +126,9 @@ final class Owner {
   }
 
   private void record(SuperEntity group, List<Whole> after) {
+    if (after.size() > 1) {
+      group.before.forEach(entity -> unseal(Unsealing.partsIfSplitWhenFull(entity, after)));
+    }
     Lineage lineage = new Lineage(group.before, after);
     entitiesMade += after.size() - group.before.size();
     List<Absorbed> absorbed = new ArrayList<>(0);

@@ -2,6 +2,8 @@ package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Members.Page;
 import coref.inference.rows.Tables;
@@ -11,6 +13,7 @@ import coref.inference.stage.Table;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -42,10 +45,14 @@ final class Unsealing {
 
   /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
   static boolean hidesContradictions(List<Part> parts) {
-    long size = size(parts);
-    return parts.stream().mapToLong(part -> part.summary().dissent()).sum() >= size / BLUNDERS
+    return isDivided(parts)
         && parts.stream().mapToLong(part -> part.summary().rivals()).sum()
-            >= MIN_RIVALS + size / MENTIONS_A_RIVAL;
+            >= MIN_RIVALS + size(parts) / MENTIONS_A_RIVAL;
+  }
+
+  private static boolean isDivided(List<Part> parts) {
+    return parts.stream().mapToLong(part -> part.summary().dissent()).sum()
+        >= size(parts) / BLUNDERS;
   }
 
   /**
@@ -53,7 +60,31 @@ final class Unsealing {
    * sub-entities show. A giant always has as many as it may, so that is no sign.
    */
   static boolean isDoubtfulAfterRefit(List<Part> parts) {
-    return (Sealing.isFull(parts) && size(parts) <= MAX_MENTIONS) || hidesContradictions(parts);
+    return isFull(parts) || (size(parts) > Sealing.MOST_PARTS && isDivided(parts));
+  }
+
+  /**
+   * The sealed parts of an entity that had as many as it may and has split between them, or else
+   * none. Those parts may hold further strangers, and no entity will show that any more.
+   */
+  static List<Part> partsIfSplitWhenFull(StoredEntity before, List<Whole> after) {
+    if (before.size() <= Sealing.MOST_PARTS) {
+      return List.of();
+    }
+    List<Part> sealed = new ArrayList<>();
+    int heirs = 0;
+    for (Whole heir : after) {
+      List<Part> inherited =
+          heir.parts().stream()
+              .filter(part -> part.isSealed() && part.entity() == before.id())
+              .toList();
+      heirs += sealed.addAll(inherited) ? 1 : 0;
+    }
+    return heirs > 1 && isFull(sealed) ? sealed : List.of();
+  }
+
+  private static boolean isFull(List<Part> parts) {
+    return Sealing.isFull(parts) && size(parts) <= MAX_MENTIONS;
   }
 
   private static long size(List<Part> parts) {

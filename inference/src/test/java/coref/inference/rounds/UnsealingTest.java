@@ -9,7 +9,9 @@ import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Owner.SuperEntity;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Stage;
+import coref.model.ByteWriter;
 import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +58,20 @@ final class UnsealingTest {
     assertThat(entitiesOfStrangers()).isGreaterThan(80);
   }
 
+  @Test
+  void comeApartOnceTheSearchHasSplitTheirSubEntities() {
+    fuse(strangers(0, 130), null);
+    long entity = Audit.of(resolver, corpus).get("s0");
+    Stage restless =
+        (shard, mail, tally) ->
+            shard.put(Tables.RESTLESS, entity, new ByteWriter().longs(new long[0]).toBytes());
+    resolver.intercept(stage -> stage instanceof Gather ? restless.then(stage) : stage);
+    resolver.advance();
+    resolver.intercept(stage -> stage);
+    resolver.advance();
+    assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
   /** Sends the mentions, and puts them all into a new entity or the given one, with no search. */
   private void fuse(List<Mention> mentions, Long entity) {
     resolver.intercept(stage -> stage instanceof Gather real ? fusing(real, entity) : stage);
@@ -65,7 +81,10 @@ final class UnsealingTest {
 
   private static Stage fusing(Gather real, Long entity) {
     return (shard, mail, tally) -> {
-      Owner owner = new Owner(real.context(), shard, mail);
+      // A new entity does not look for candidates, so that no round samples it.
+      Context context =
+          real.context().with(entity == null ? Context.Mode.RESCORING : Context.Mode.LISTING);
+      Owner owner = new Owner(context, shard, mail);
       List<StoredEntity> before = entity == null ? List.of() : List.of(owner.load(entity));
       List<Part> parts = new ArrayList<>();
       for (StoredEntity old : before) {
