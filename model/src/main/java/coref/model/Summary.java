@@ -11,6 +11,7 @@ import coref.model.factors.Ties;
 import coref.model.factors.Topics;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
+import coref.model.factors.Urns;
 import coref.model.factors.Value;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
@@ -58,6 +59,7 @@ public final class Summary {
   /** Null unless one of the mentions has a long text that counts. */
   private Topics topics;
 
+  private Urns urns = new Urns();
   private long size;
   private long score;
 
@@ -83,7 +85,13 @@ public final class Summary {
         new Summary(
             weights,
             1,
-            FieldValues.of(features.fields(), weights.ambiguity(name), weights, bySource));
+            FieldValues.of(
+                Urns.ON
+                    ? features.fields().stream().filter(field -> !Urns.takes(field)).toList()
+                    : features.fields(),
+                weights.ambiguity(name),
+                weights,
+                bySource));
     summary.sources = bySource.size() == 1 ? null : SourceCounts.of(bySource, source, name);
     for (Trait trait : Trait.ALL) {
       Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
@@ -93,7 +101,8 @@ public final class Summary {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
     }
-    summary.topics = TextVector.of(features, name, weights);
+    summary.urns = Urns.ON ? Urns.of(features.fields(), weights) : summary.urns;
+    summary.topics = Urns.ON ? null : TextVector.of(features, name, weights);
     summary.documents = Documents.of(features, weights);
     return summary;
   }
@@ -132,7 +141,7 @@ public final class Summary {
     for (Trait trait : Trait.ALL) {
       terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
     }
-    terms.put("attributes_and_context", circumstances.shared());
+    terms.put("attributes_and_context", circumstances.shared() + urns.score());
     terms.put("spread", circumstances.spread());
     terms.put("topics", topical());
     terms.put("documents", documented());
@@ -223,6 +232,7 @@ public final class Summary {
             - other.circumstances.score();
     gain += topicalWith(other, 1) - topical() - other.topical();
     gain += documentedWith(other, 1) - documented() - other.documented();
+    gain += urns.scoreWith(other.urns, 1) - urns.score() - other.urns.score();
     long hope = gain;
     for (int t = 0; t < TRAITS; t++) {
       hope += has(t) && other.has(t) ? slots[t].gainAtBest(other.slots[t]) : 0;
@@ -255,6 +265,7 @@ public final class Summary {
       Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
     }
     circumstances.add(other.circumstances, sign);
+    urns.add(other.urns, sign);
     if (other.topics != null) {
       topics = topics == null ? new Topics() : topics;
       topics.add(other.topics, sign);
@@ -279,7 +290,13 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score = prior(size, sources) + circumstances.score() + topical() + documented() + decided();
+    score =
+        prior(size, sources)
+            + circumstances.score()
+            + urns.score()
+            + topical()
+            + documented()
+            + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -293,6 +310,7 @@ public final class Summary {
     SourceCounts mixed = sourcesWith(other, sign);
     Weights commonest = mixed == null ? weights : mixed.commonest();
     long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
+    sum += urns.scoreWith(other.urns, sign);
     sum += topicalWith(other, sign) + documentedWith(other, sign);
     sum +=
         ties == null || other.ties == null
@@ -390,7 +408,7 @@ public final class Summary {
         leader(Trait.NAME),
         leader(Trait.BIRTH_DATE),
         leader(Trait.IDENTIFIER),
-        circumstances,
+        Urns.ON ? urns.keyed : circumstances,
         topics);
   }
 
@@ -447,6 +465,7 @@ public final class Summary {
     if (documented) {
       documents.writeTo(out, whole == null ? null : whole.documents);
     }
+    urns.writeTo(out, size == 1);
     if (tied) {
       ties.writeTo(out);
     }
@@ -477,6 +496,7 @@ public final class Summary {
     if ((flags & DOCUMENTED) != 0) {
       summary.documents = Documents.read(in, whole == null ? null : whole.documents);
     }
+    summary.urns = Urns.read(in, size == 1, weights);
     summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
