@@ -11,7 +11,6 @@ import coref.model.factors.Ties;
 import coref.model.factors.Topics;
 import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Urns;
 import coref.model.factors.Value;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
@@ -59,7 +58,6 @@ public final class Summary {
   /** Null unless one of the mentions has a long text that counts. */
   private Topics topics;
 
-  private Urns urns = new Urns();
   private long size;
   private long score;
 
@@ -85,13 +83,7 @@ public final class Summary {
         new Summary(
             weights,
             1,
-            FieldValues.of(
-                Urns.ON
-                    ? features.fields().stream().filter(field -> !Urns.takes(field)).toList()
-                    : features.fields(),
-                weights.ambiguity(name),
-                weights,
-                bySource));
+            FieldValues.of(features.fields(), weights.ambiguity(name), weights, bySource));
     summary.sources = bySource.size() == 1 ? null : SourceCounts.of(bySource, source, name);
     for (Trait trait : Trait.ALL) {
       Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
@@ -101,8 +93,7 @@ public final class Summary {
         summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
       }
     }
-    summary.urns = Urns.ON ? Urns.of(features.fields(), weights) : summary.urns;
-    summary.topics = Urns.ON ? null : TextVector.of(features, name, weights);
+    summary.topics = TextVector.of(features, name, weights);
     summary.documents = Documents.of(features, weights);
     return summary;
   }
@@ -141,7 +132,7 @@ public final class Summary {
     for (Trait trait : Trait.ALL) {
       terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
     }
-    terms.put("attributes_and_context", circumstances.shared() + urns.score());
+    terms.put("attributes_and_context", circumstances.shared());
     terms.put("spread", circumstances.spread());
     terms.put("topics", topical());
     terms.put("documents", documented());
@@ -232,7 +223,6 @@ public final class Summary {
             - other.circumstances.score();
     gain += topicalWith(other, 1) - topical() - other.topical();
     gain += documentedWith(other, 1) - documented() - other.documented();
-    gain += urns.scoreWith(other.urns, 1) - urns.score() - other.urns.score();
     long hope = gain;
     for (int t = 0; t < TRAITS; t++) {
       hope += has(t) && other.has(t) ? slots[t].gainAtBest(other.slots[t]) : 0;
@@ -265,7 +255,6 @@ public final class Summary {
       Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
     }
     circumstances.add(other.circumstances, sign);
-    urns.add(other.urns, sign);
     if (other.topics != null) {
       topics = topics == null ? new Topics() : topics;
       topics.add(other.topics, sign);
@@ -290,13 +279,7 @@ public final class Summary {
   }
 
   private void addUpScore() {
-    score =
-        prior(size, sources)
-            + circumstances.score()
-            + urns.score()
-            + topical()
-            + documented()
-            + decided();
+    score = prior(size, sources) + circumstances.score() + topical() + documented() + decided();
     for (Slot slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
@@ -310,7 +293,6 @@ public final class Summary {
     SourceCounts mixed = sourcesWith(other, sign);
     Weights commonest = mixed == null ? weights : mixed.commonest();
     long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
-    sum += urns.scoreWith(other.urns, sign);
     sum += topicalWith(other, sign) + documentedWith(other, sign);
     sum +=
         ties == null || other.ties == null
@@ -408,7 +390,7 @@ public final class Summary {
         leader(Trait.NAME),
         leader(Trait.BIRTH_DATE),
         leader(Trait.IDENTIFIER),
-        Urns.ON ? urns.keyed : circumstances,
+        circumstances,
         topics);
   }
 
@@ -465,7 +447,6 @@ public final class Summary {
     if (documented) {
       documents.writeTo(out, whole == null ? null : whole.documents);
     }
-    urns.writeTo(out, size == 1);
     if (tied) {
       ties.writeTo(out);
     }
@@ -496,7 +477,6 @@ public final class Summary {
     if ((flags & DOCUMENTED) != 0) {
       summary.documents = Documents.read(in, whole == null ? null : whole.documents);
     }
-    summary.urns = Urns.read(in, size == 1, weights);
     summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {

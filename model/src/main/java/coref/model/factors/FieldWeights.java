@@ -25,17 +25,13 @@ public record FieldWeights(
     double hit,
     double miss,
     double trust,
-    double alpha,
-    double mass,
-    double length,
     double[] given) {
   double unlisted(long token) {
     return Field.isWhole(token) ? unlistedWhole : unlisted;
   }
 
   FieldWeights withUnlisted(double nats) {
-    return new FieldWeights(
-        number, token, nats, unlistedWhole, hit, miss, trust, alpha, mass, length, given);
+    return new FieldWeights(number, token, nats, unlistedWhole, hit, miss, trust, given);
   }
 
   /** The most that this field adds to another. */
@@ -44,13 +40,12 @@ public record FieldWeights(
   }
 
   FieldWeights withToken(int shared) {
-    return new FieldWeights(
-        number, shared, unlisted, unlistedWhole, hit, miss, trust, alpha, mass, length, given);
+    return new FieldWeights(number, shared, unlisted, unlistedWhole, hit, miss, trust, given);
   }
 
   void writeTo(ByteWriter out) {
     out.varint(number).varint(token).varint(given.length);
-    write(out, unlisted, unlistedWhole, hit, miss, trust, alpha, mass, length);
+    write(out, unlisted, unlistedWhole, hit, miss, trust);
     write(out, given);
   }
 
@@ -59,9 +54,7 @@ public record FieldWeights(
     int token = in.count();
     double[] given = new double[in.items()];
     FieldWeights weights =
-        new FieldWeights(
-            number, token, next(in), next(in), next(in), next(in), next(in), next(in), next(in),
-            next(in), given);
+        new FieldWeights(number, token, next(in), next(in), next(in), next(in), next(in), given);
     for (int i = 0; i < given.length; i++) {
       given[i] = next(in);
     }

@@ -42,9 +42,6 @@ public record Weights(
    * So an entity earns a bonus as it grows to a few mentions, and a merge of two forfeits one.
    */
   public long prior(long mentions) {
-    if (Urns.CRP) {
-      return -(mentions - 1) * strangers + (long) (Model.NAT * Urns.rising(1, mentions));
-    }
     double bonus = BIG * Math.max(0, strangers - against);
     return -(mentions - 1) * against + (long) (bonus * (mentions - 1) / (mentions + 4));
   }
@@ -77,18 +74,12 @@ public record Weights(
     return new Weights(person, strangers, against, noise, rarities, changed);
   }
 
-  FieldWeights[] byNumber() {
-    FieldWeights[] numbered = new FieldWeights[Long.SIZE];
-    fields.values().forEach(field -> numbered[field.number()] = field);
-    return numbered;
-  }
-
   /** A key that the fit never saw is evidence, but never enough by itself. */
   FieldWeights field(String key) {
     FieldWeights field = fields.get(key);
     return field != null
         ? field
-        : new FieldWeights(0, 0, unique() / 2, unique() / 2, 1, 0, 1, 1, 1, 1, new double[0]);
+        : new FieldWeights(0, 0, unique() / 2, unique() / 2, 1, 0, 1, new double[0]);
   }
 
   /** Gives each key one token in all these sources, for as long as the tokens last. */

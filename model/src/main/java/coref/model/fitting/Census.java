@@ -45,7 +45,6 @@ final class Census {
 
     int entities;
     int lastEntity;
-    long held;
 
     Column(String key) {
       this.key = key;
@@ -56,7 +55,6 @@ final class Census {
       lastEntity = entity;
       long before = holders.get(token);
       if ((int) before != entity) {
-        held++;
         holders.put(token, ((before >> 32) + 1) << 32 | entity);
       }
     }
@@ -78,11 +76,6 @@ final class Census {
         .sorted(Comparator.<Column>comparingInt(c -> -c.entities).thenComparing(c -> c.key))
         .limit(MOST_KEYS)
         .forEach(this::list);
-  }
-
-  /** The sum of the shares of a key's values. */
-  double mass(String key) {
-    return (double) columns.get(key).held / columns.get(key).entities;
   }
 
   Rarities rarities() {

@@ -6,7 +6,6 @@ import coref.model.factors.Noise;
 import coref.model.factors.Relation;
 import coref.model.factors.Trait;
 import coref.model.factors.Vocabulary;
-import coref.model.factors.Urns;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;
@@ -72,7 +71,7 @@ final class Costs {
     // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
     double surplus = all / count - (double) weights.against() / Model.NAT;
     fromRelatives = lookalikes.strictness() * Math.max(weights.unique() / 2, surplus);
-    byChance = Urns.CONFLICT * CHANCE_SHARE * listsAndText / count;
+    byChance = CHANCE_SHARE * listsAndText / count;
     boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);
     identifying = identified ? lookalikes.identifying() : 0;
     unproven = Fit.lack(coded / count);

@@ -1,7 +1,6 @@
 package coref.model.fitting;
 
 import coref.model.factors.FieldWeights;
-import coref.model.factors.Urns;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -39,51 +38,6 @@ final class FieldFit {
 
   private final double[][] agreeing;
 
-  private static final int STEPS = 24;
-  private final double[][] likelihoods = new double[Long.SIZE][STEPS];
-  private final double[] tokens = new double[Long.SIZE];
-  private final double[] holding = new double[Long.SIZE];
-
-  private static double alpha(int step) {
-    return 0.05 * StrictMath.pow(1.7, step);
-  }
-
-  /** Adds the entity's marginal likelihood under each concentration. */
-  private void weighUrns(List<Observation> entity) {
-    Map<String, Long2IntOpenHashMap> counts = new java.util.TreeMap<>();
-    double vote = Fit.vote(entity.size());
-    for (Observation observation : entity) {
-      for (Field field : observation.features().fields()) {
-        tokens[number(field)] += field.tokens().length;
-        holding[number(field)]++;
-        if (entity.size() > 1 && number(field) > 0) {
-          for (long token : field.tokens()) {
-            counts.computeIfAbsent(field.key(), key -> new Long2IntOpenHashMap()).addTo(token, 1);
-          }
-          for (int step = 0; step < STEPS; step++) {
-            likelihoods[number(field)][step] +=
-                vote * Urns.rising(alpha(step), field.tokens().length);
-          }
-        }
-      }
-    }
-    counts.forEach(
-        (key, held) -> {
-          double[] sums = likelihoods[numbers.get(key)];
-          long all = held.values().intStream().sum();
-          for (int step = 0; step < STEPS; step++) {
-            sums[step] -= vote * Urns.rising(alpha(step), all);
-          }
-          held.forEach(
-              (token, count) -> {
-                for (int step = 0; step < STEPS && count > 1; step++) {
-                  double share = StrictMath.exp(-census.rarity(key, token)) / census.mass(key);
-                  sums[step] += vote * Urns.rising(alpha(step) * share, count);
-                }
-              });
-        });
-  }
-
   private FieldFit(Census census) {
     this.census = census;
     census.unlisted().keySet().forEach(key -> numbers.put(key, numbers.size() + 1));
@@ -99,9 +53,6 @@ final class FieldFit {
     FieldFit fit = new FieldFit(census);
     examples.forEach(fit::countHits);
     fit.countAgreements(entities);
-    if (Urns.ON) {
-      entities.forEach(fit::weighUrns);
-    }
     Map<String, FieldWeights> fields = new HashMap<>();
     fit.numbers.forEach((key, number) -> fields.put(key, fit.weights(key, number)));
     return fields;
@@ -109,10 +60,6 @@ final class FieldFit {
 
   private FieldWeights weights(String key, int number) {
     double steady = (hits[number] + IMAGINED * STEADY) / (trials[number] + IMAGINED);
-    int best = 6;
-    for (int step = 0; step < STEPS; step++) {
-      best = likelihoods[number][step] > likelihoods[number][best] ? step : best;
-    }
     double[] given = new double[numbers.size() + 1];
     for (int other = 0; other < given.length; other++) {
       given[other] = -StrictMath.log((agreeing[number][other] + 0.01) / (pairs[number][other] + 2));
@@ -125,9 +72,6 @@ final class FieldFit {
         -StrictMath.log(steady),
         -MISS * StrictMath.log(Math.max(LEAST_MISSES, 1 - steady)),
         Math.min(1, steady / TRUSTED),
-        alpha(best),
-        census.mass(key),
-        (tokens[number] + 1) / (holding[number] + 1),
         given);
   }
 
