@@ -25,12 +25,9 @@ public final class FieldValues {
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC = 2;
 
-  /** In nats: a value that more than some seven entities have is crowded. */
-  private static final double FEW = 2;
-
   /**
-   * In nats: a crowded value is common too, unless it is rarer than this. Among a billion entities
-   * every street has its crowd, and still two namesakes seldom share one.
+   * In nats: a value that many entities have is common, unless it is rarer than this. Among a
+   * billion entities every street has its crowd, and still two namesakes seldom share one.
    */
   private static final double SELDOM = 10;
 
@@ -178,8 +175,8 @@ public final class FieldValues {
         double unlisted = s == 0 ? source.field(Marks.ANYWHERE).unlisted(value) : Double.MAX_VALUE;
         rarity = source.rarities().get(value, unlisted);
       }
-      crowded |= rarity < source.unique() - FEW;
-      common |= rarity < Math.min(source.unique() - FEW, SELDOM);
+      crowded |= rarity < source.unique() - NameKeys.CROWDED;
+      common |= !Keys.isRare(rarity, source) && rarity < SELDOM;
     }
     return Token.ofValue(value, crowded, common);
   }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
   /** In nats: where more than some seven entities hold a name's key, a value makes a better one. */
-  private static final double CROWDED = 2;
+  static final double CROWDED = 2;
 
   /** And a key that more than some fifty hold hardly ever finds the right one. */
   private static final double HOPELESS = 4;

@@ -15,15 +15,11 @@ final class FieldFit {
   /** Imagined trials, at the rate that is assumed without data. */
   private static final double IMAGINED = 10;
 
+  /** A field that is found to be less steady than this counts for less. */
   private static final double STEADY = 0.5;
 
   /** A miss costs only this share of what its rate says, as rates come from what was merged. */
-  private static final double MISS = 0.7;
-
-  private static final double LEAST_MISSES = 0.02;
-
-  /** A field that is less steady than this counts for less. */
-  private static final double TRUSTED = 0.4;
+  private static final double MISS = 0.85;
 
   /** A mention's name as a hash, and its fields, each with its number and its rarest token. */
   private record Holder(int name, Field[] fields, int[] numbers, long[] rarest) {}
@@ -70,8 +66,8 @@ final class FieldFit {
         census.unlisted().get(key).part(),
         census.unlisted().get(key).whole(),
         -StrictMath.log(steady),
-        -MISS * StrictMath.log(Math.max(LEAST_MISSES, 1 - steady)),
-        Math.min(1, steady / TRUSTED),
+        -MISS * StrictMath.log(1 - steady),
+        Math.min(1, steady / STEADY),
         given);
   }
 
