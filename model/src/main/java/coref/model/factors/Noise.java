@@ -33,7 +33,7 @@ public record Noise(
   private static final double NO_ACCIDENT = 0.25;
 
   /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
-  private static final long PROVEN = 1 << 18;
+  private static final long PROVEN = 1 << 15;
 
   private static final double[] LOG_FACTORIALS =
       IntStream.range(0, 256).mapToDouble(Noise::logFactorial).toArray();

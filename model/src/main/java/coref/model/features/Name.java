@@ -93,16 +93,15 @@ public record Name(List<String> words, String qualifier, String gender, Shape sh
       } else if ((i > 0 || text.indexOf(',') >= 0) && GENERATIONS.containsKey(word)) {
         generation = GENERATIONS.get(word);
       } else if (last || words.isEmpty() || !PARTICLES.containsKey(word)) {
-        addSplittingAbd(word, words);
+        addSplittingAbd(word, 2 * all.size() <= MOST_WORDS, words);
       }
     }
     return new Name(orElse(words, text), generation, gender, Shape.PLAIN);
   }
 
   /** Abdurrahman, Abdel Rahman and Abd al-Rahman all become "abd rahman". */
-  private static void addSplittingAbd(String word, List<String> words) {
-    Matcher abd =
-        word.startsWith("abd") && words.size() < MOST_WORDS - 1 ? ABD.matcher(word) : null;
+  private static void addSplittingAbd(String word, boolean room, List<String> words) {
+    Matcher abd = room && word.startsWith("abd") ? ABD.matcher(word) : null;
     if (abd == null || !abd.matches()) {
       words.add(word);
       return;

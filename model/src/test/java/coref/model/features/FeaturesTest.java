@@ -33,6 +33,11 @@ class FeaturesTest {
     assertThat(Name.ofCompany("Apex Ltd (" + "a ".repeat(1 << 19)).words()).containsExactly("apex");
   }
 
+  @Test
+  void splittingWordsDoesNotMakeANameTooLong() {
+    assertThat(Name.ofPerson("Abdulrahman ".repeat(30)).words()).hasSize(Name.MOST_WORDS);
+  }
+
   /** Unicode 15 made this letter lower case, so Java 17 and Java 25 disagree on it. */
   @Test
   void theOrderOfANameDoesNotDependOnTheJvmsTables() {
