@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 
 class Version(NamedTuple):
-    """One body of a mention. The digest does not depend on how its JSON was laid out."""
+    """One body of a mention. The digest does not depend on its JSON's layout, or on null fields and empty attrs."""
 
     id: str
     revision: int
@@ -18,7 +18,7 @@ class Version(NamedTuple):
 
     @staticmethod
     def of(mention):
-        fields = {key: value for key, value in mention.items() if value is not None}
+        fields = {key: value for key, value in mention.items() if value not in (None, {})}
         fields.setdefault("revision", 0)
         digest = hashlib.sha256(json.dumps(fields, sort_keys=True).encode()).hexdigest()[:12]
         return Version(fields.get("id"), fields["revision"], fields.get("type"), digest)
