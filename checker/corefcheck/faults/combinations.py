@@ -1,7 +1,6 @@
 """Several faults at once. There may be too many for progress meanwhile, but never too many for a right answer."""
 
 import contextlib
-import shutil
 import time
 
 from ..waiting import wait_for
@@ -46,14 +45,13 @@ def old_disks_and_a_late_voter(scene):
     with scene.fault(down, what="two voters down"):
         if len(cluster.nodes) > len(voters):
             scene.expect_progress(cluster.others(*down))
-        else:  # With no spare node, the voters would shrink to three after --lost-after.
+        else:
+            # With no spare node, the voters would shrink to three after --lost-after, of which only one may be stale.
             epoch = scene.workload.readers.newest
             wait_for(lambda: scene.workload.readers.newest >= epoch + 2, 24)
-    if len(scene.expect("there are voters", cluster.voters)) < 4:
-        shutil.rmtree(copies.popitem()[1])  # The two were given up, and of three voters only one may be stale.
     outages.kill_together(cluster.nodes)
     late = cluster.others(*voters[:4])
-    with scene.fault(cluster.nodes, what=f"{len(copies)} old disks"):
+    with scene.fault(cluster.nodes, what="two old disks"):
         for node, copy in copies.items():
             storage.restore_disk(node, copy)
         for node in voters[:4]:
