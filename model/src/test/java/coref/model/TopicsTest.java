@@ -2,6 +2,7 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.factors.Ties;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,6 +86,16 @@ class TopicsTest {
     Model model = Register.fit(news);
     int[] entityOf = Register.partition(model, news.stream().map(model::summarize).toList());
     assertThat(IntStream.of(entityOf).limit(200).distinct()).hasSize(1);
+  }
+
+  @Test
+  void noTextIsHeldHarderThanADecisionWeighs() {
+    Summary one = sum(0, 0, 1);
+    Summary giant = sum(0, 0, 1);
+    while (giant.size() < 4_000_000) {
+      giant.add(MODEL.read(new ByteReader(bytes(giant))));
+      assertThat(giant.hold(one)).isBetween(0L, Ties.WEIGHT / 10);
+    }
   }
 
   @Test

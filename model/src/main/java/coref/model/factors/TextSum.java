@@ -23,6 +23,9 @@ final class TextSum {
   /** In nats: the exponent reaches 1, and grows no further, with e to this power of namesakes. */
   private static final double CROWD = 10;
 
+  /** Beyond so many texts, each earns no more, or one could outweigh an analyst's decision. */
+  private static final double MAX_PAIRED = 1 << 15;
+
   /** The roots of the chance levels have this many steps for each unit of a word's weight. */
   private static final int STEPS = 16;
 
@@ -81,7 +84,8 @@ final class TextSum {
     if (texts <= 1) {
       return 0;
     }
-    double nats = WEIGHT * pairs / (2 * Value.PER_NAT * Value.PER_NAT);
+    double nats =
+        WEIGHT * pairs / (2 * Value.PER_NAT * Value.PER_NAT) * Math.min(1, MAX_PAIRED / texts);
     double exponent = bearers / (CROWD * Value.PER_NAT * texts);
     return Math.round(Model.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
   }
