@@ -19,6 +19,7 @@ and some throwaway prototypes from before this repository.
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
+- [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)
 - [Counting words over the whole corpus](counting-the-whole-corpus.md)
 - [Values that turn common, and sources that come late](values-that-turn-common.md)
 - [Mentions in one document](mentions-in-one-document.md)
