@@ -16,6 +16,9 @@ and some throwaway prototypes from before this repository.
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
 - [Rereading the model](rereading-the-model.md)
+- [Long texts, and people who are much named](long-texts.md)
+- [A generative model, against the patched one](a-generative-model.md)
+- [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
 - [One fact in two forms](one-fact-in-two-forms.md)

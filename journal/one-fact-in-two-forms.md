@@ -42,5 +42,5 @@ company's first two words, which `org` now gives too.
 We had expected the last to be the largest gain, as it lets a name in prose meet an associate. It made every text set worse, probably since a
 phrase is counted again after its words.
 
-**Still stuck:** long noisy texts (.41). One pair in ten of one person earns 3 nats, and hardly any pair of namesakes does, so the signal is there. But
+**Still stuck** then, and [mended since](long-texts.md): long noisy texts (.41). One pair in ten of one person earns 3 nats, and hardly any pair of namesakes does, so the signal is there. But
 the first round of EM merges little, and the next takes that for a corpus of strangers. We would try fitting the weight of text to that contrast.
