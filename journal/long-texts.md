@@ -10,7 +10,7 @@ All figures are B-cubed unless they say otherwise, one seed, on a shared, busy 3
 ## The sets
 
 We had no labelled news. So beside `aminer_long_text` and the generator's `news`, we made five sets of real prose from the titles and
-abstracts of patentsview_inventors, with a scratch script. They have no attributes.
+abstracts of patentsview_inventors, with `bench/text-sets.py`. They have no attributes. (Our copy of "inventors" kept `doc`.)
 
 | set | mentions | is |
 | --- | --- | --- |

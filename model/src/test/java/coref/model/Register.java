@@ -1,6 +1,9 @@
 package coref.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -138,6 +141,47 @@ final class Register {
     Summary sum = model.empty();
     mentions.forEach(mention -> sum.add(model.summarize(mention)));
     return sum;
+  }
+
+  static byte[] bytes(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  /** Moves mentions in and out of one entity, and checks its score and bytes after each move. */
+  static void assertExactUnderRandomMoves(Model model, List<Mention> mentions) {
+    Random random = new Random(seed());
+    List<Mention> outside = new ArrayList<>(mentions);
+    List<Mention> inside = new ArrayList<>();
+    Summary entity = model.empty();
+    for (int step = 0; step < 300; step++) {
+      boolean adding = inside.isEmpty() || (!outside.isEmpty() && random.nextBoolean());
+      List<Mention> from = adding ? outside : inside;
+      Collections.shuffle(from, random);
+      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + step % 5));
+      Summary part = sum(model, moving);
+      (adding ? inside : outside).addAll(moving);
+      moving.clear();
+      long expected = entity.score();
+      if (adding) {
+        expected += part.score() + entity.gain(part);
+        entity.add(part);
+      } else {
+        expected -= part.score() + entity.hold(part);
+        entity.remove(part);
+      }
+      Summary anew = sum(model, inside);
+      Summary read = model.read(new ByteReader(bytes(entity)));
+      assertThat(List.of(entity.score(), anew.score(), read.score())).containsOnly(expected);
+      assertThat(bytes(entity)).isEqualTo(bytes(anew));
+      if (adding) {
+        ByteWriter within = new ByteWriter();
+        entity.writePart(part, within);
+        assertThat(bytes(read.readPart(new ByteReader(within.toBytes())))).isEqualTo(bytes(part));
+      }
+      entity = step % 3 == 0 ? read : entity;
+    }
   }
 
   /** Each mention in turn joins the best entity that has one of its keys, if any gains. */

@@ -4,7 +4,6 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +34,6 @@ class SourcesTest {
     SampleBySource sample = new SampleBySource(sources, 1);
     mentions.forEach(mention -> sample.samples().get(sources.of(mention)).offer(mention));
     return Model.fromBytes(Model.fit(sample, Register::partition).toBytes());
-  }
-
-  private static byte[] bytes(Summary summary) {
-    ByteWriter out = new ByteWriter();
-    summary.writeTo(out);
-    return out.toBytes();
   }
 
   @Test
@@ -92,29 +85,7 @@ class SourcesTest {
     for (Mention filed : REGISTER.subList(0, 3)) {
       outside.add(person(filed.name(), "journal", "Acta1", "paper", register.word()));
     }
-    List<Mention> inside = new ArrayList<>();
-    Summary entity = MIXED.empty();
-    for (int step = 0; step < 500; step++) {
-      boolean adding = inside.isEmpty() || (!outside.isEmpty() && register.random.nextBoolean());
-      List<Mention> from = adding ? outside : inside;
-      Collections.shuffle(from, register.random);
-      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + step % 4));
-      Summary part = Register.sum(MIXED, moving);
-      (adding ? inside : outside).addAll(moving);
-      moving.clear();
-      long expected = entity.score();
-      if (adding) {
-        expected += part.score() + entity.gain(part);
-        entity.add(part);
-      } else {
-        expected -= part.score() + entity.hold(part);
-        entity.remove(part);
-      }
-      Summary anew = Register.sum(MIXED, inside);
-      assertThat(entity.score()).isEqualTo(expected).isEqualTo(anew.score());
-      assertThat(bytes(entity)).isEqualTo(bytes(anew));
-      entity = step % 3 == 0 ? MIXED.read(new ByteReader(bytes(entity))) : entity;
-    }
+    Register.assertExactUnderRandomMoves(MIXED, outside);
   }
 
   @Test

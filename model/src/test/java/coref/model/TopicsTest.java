@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.factors.Ties;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -50,12 +49,6 @@ class TopicsTest {
     return Register.sum(MODEL, PEOPLE.get(person).subList(from, to));
   }
 
-  private static byte[] bytes(Summary summary) {
-    ByteWriter out = new ByteWriter();
-    summary.writeTo(out);
-    return out.toBytes();
-  }
-
   @Test
   void textsOnOneSubjectAreJoinedAndNamesakesStayApart() {
     for (int person = 0; person < BEARERS; person++) {
@@ -93,44 +86,15 @@ class TopicsTest {
     Summary one = sum(0, 0, 1);
     Summary giant = sum(0, 0, 1);
     while (giant.size() < 4_000_000) {
-      giant.add(MODEL.read(new ByteReader(bytes(giant))));
+      giant.add(MODEL.read(new ByteReader(Register.bytes(giant))));
       assertThat(giant.hold(one)).isBetween(0L, Ties.WEIGHT / 10);
     }
   }
 
   @Test
   void everyChangeEqualsARecomputation() {
-    Register register = new Register(Register.seed());
     List<Mention> outside = new ArrayList<>();
     Stream.of(0, 1, BEARERS).forEach(person -> outside.addAll(PEOPLE.get(person).subList(0, 10)));
-    List<Mention> inside = new ArrayList<>();
-    Summary entity = MODEL.empty();
-    for (int step = 0; step < 150; step++) {
-      boolean adding = inside.isEmpty() || (!outside.isEmpty() && register.random.nextBoolean());
-      List<Mention> from = adding ? outside : inside;
-      Collections.shuffle(from, register.random);
-      List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + step % 5));
-      Summary part = Register.sum(MODEL, moving);
-      (adding ? inside : outside).addAll(moving);
-      moving.clear();
-      long expected = entity.score();
-      if (adding) {
-        expected += part.score() + entity.gain(part);
-        entity.add(part);
-      } else {
-        expected -= part.score() + entity.hold(part);
-        entity.remove(part);
-      }
-      Summary anew = Register.sum(MODEL, inside);
-      Summary read = MODEL.read(new ByteReader(bytes(entity)));
-      assertThat(List.of(entity.score(), anew.score(), read.score())).containsOnly(expected);
-      assertThat(bytes(entity)).isEqualTo(bytes(anew));
-      if (adding) {
-        ByteWriter within = new ByteWriter();
-        entity.writePart(part, within);
-        assertThat(bytes(read.readPart(new ByteReader(within.toBytes())))).isEqualTo(bytes(part));
-      }
-      entity = step % 3 == 0 ? read : entity;
-    }
+    Register.assertExactUnderRandomMoves(MODEL, outside);
   }
 }
