@@ -164,6 +164,18 @@ record Intruder(InetSocketAddress address) {
       sparkReply(
           out -> sparkFrame(out, streamRequest, sized(name.getBytes(ISO_8859_1))), streamFailure);
     }
+
+    // Spark waits for the rest of a frame of any length, so it is the stranger who hangs up.
+    Request endlessFrame =
+        out -> {
+          out.writeLong(1 << 30);
+          out.write(new byte[16 << 10]);
+        };
+    try (Socket socket = send(endlessFrame)) {
+      sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
   }
 
   private String sparkReply(Request request, int expectedType) throws IOException {

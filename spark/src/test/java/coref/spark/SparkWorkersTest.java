@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.stage.Mail;
 import coref.inference.stage.Packet;
+import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -17,14 +18,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,10 +38,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The engine in one JVM. The cluster's tests have real executors fail under it. */
 @Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class SparkWorkersTest {
   private static final int TWO_HOPS_ABOVE = 4;
   private static final int STAGES = 5;
   private static final Stage NOTHING = (shard, mail, tally) -> {};
+
+  /** Counts the runs of a stage on any shard. */
+  private static final AtomicInteger TASKS = new AtomicInteger();
 
   @TempDir static Path scratch;
   private static JavaSparkContext spark;
@@ -61,12 +71,32 @@ final class SparkWorkersTest {
     }
   }
 
+  /** One task fails, and another deletes every shuffle file, as if the executor had been lost. */
+  private record Faulty(int failing, int deleting) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      int task = TASKS.incrementAndGet();
+      try {
+        if (task == deleting) {
+          for (Path file : shuffleFiles()) {
+            Files.deleteIfExists(file);
+          }
+        }
+        if (task == failing) {
+          throw new IOException("No space left on device");
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
   @BeforeAll
   static void start() {
     spark =
         new JavaSparkContext(
             new SparkConf()
-                .setMaster("local[2]")
+                .setMaster("local[2,4]")
                 .setAppName("test")
                 .set("spark.ui.enabled", "false")
                 .set("spark.driver.host", "127.0.0.1")
@@ -82,6 +112,8 @@ final class SparkWorkersTest {
     spark.close();
   }
 
+  /** First, since Spark deletes no file on an executor that it has just failed to fetch from. */
+  @Order(1)
   @ParameterizedTest
   @ValueSource(ints = {1, TWO_HOPS_ABOVE, 11})
   void talliesAreThoseOfAPlainLoopAndNoShuffleFileIsLeft(int shards) throws Exception {
@@ -98,6 +130,51 @@ final class SparkWorkersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {TWO_HOPS_ABOVE, 11})
+  void faultsAtAnyTaskChangeNothing(int shards) {
+    long seed = Long.getLong("seed", new Random().nextLong());
+    Random random = new Random(seed);
+    for (int trial = 0; trial < Integer.getInteger("trials", 3); trial++) {
+      int tasks = STAGES * shards;
+      Stage faulty = new Faulty(1 + random.nextInt(tasks), 1 + random.nextInt(tasks));
+      TASKS.set(0);
+      List<Map<String, Long>> tallies = new ArrayList<>();
+      try (SparkWorkers workers = workers(shards)) {
+        for (int stage = 0; stage < STAGES; stage++) {
+          tallies.add(workers.run(faulty).sums());
+        }
+      }
+      assertThat(tallies).as("seed %d", seed).isEqualTo(inAPlainLoop(shards));
+      assertThat(TASKS.get()).as("seed %d", seed).isGreaterThan(tasks);
+    }
+  }
+
+  @Test
+  void aStageThatIsNotPureFailsTheEpochWhenItRunsAgain() throws IOException {
+    Stage impure = (shard, mail, tally) -> mail.post(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
+    try (SparkWorkers workers = workers(2)) {
+      workers.run(impure);
+      for (Path file : shuffleFiles()) {
+        Files.deleteIfExists(file);
+      }
+      assertThatThrownBy(() -> workers.run(NOTHING)).hasMessageContaining("not deterministic");
+    }
+  }
+
+  @Test
+  void withManyShardsLightMailReachesAShardFromFewRelays() {
+    int shards = 400;
+    ShuffleLayout layout = ShuffleLayout.of(shards, new SparkConf());
+    assertThat(layout.isRelayed(1 << 20)).isTrue();
+    assertThat(layout.isRelayed(100 << 20)).isFalse();
+    assertThat(
+            IntStream.range(0, shards)
+                .map(from -> layout.relayPartition(new Packet(from, 7, 0, 0, new byte[0])))
+                .distinct())
+        .hasSize(10);
+  }
+
   @Test
   void aFailingStageNamesItsCause() {
     Stage failing =
@@ -112,12 +189,23 @@ final class SparkWorkersTest {
   }
 
   @Test
-  void aCorruptBatchIsRefused() {
+  void aBatchThatIsChangedOrCutShortAnywhereIsRefused() {
     Packet packet = new Packet(1, 2, 3, 4, new byte[] {5, 6});
     byte[] batch = PacketBatches.encode(List.of(packet), Packet::to).next()._2();
-    batch[batch.length - 1]++;
-    assertThatThrownBy(() -> PacketBatches.decode(List.of(batch).iterator()))
-        .hasMessageContaining("corrupt");
+    assertThat(decode(batch)).singleElement().usingRecursiveComparison().isEqualTo(packet);
+    for (int at = 0; at < batch.length; at++) {
+      byte[] changed = batch.clone();
+      changed[at] ^= 1;
+      byte[] head = Arrays.copyOf(batch, at);
+      byte[] tail = Arrays.copyOfRange(batch, at + 1, batch.length);
+      assertThatThrownBy(() -> decode(changed)).hasMessageContaining("corrupt");
+      assertThatThrownBy(() -> decode(head)).isInstanceOf(RuntimeException.class);
+      assertThatThrownBy(() -> decode(tail)).isInstanceOf(RuntimeException.class);
+    }
+  }
+
+  private static List<Packet> decode(byte[] batch) {
+    return PacketBatches.decode(List.of(batch).iterator());
   }
 
   private static SparkWorkers workers(int shards) {

@@ -69,14 +69,21 @@ class SparkDriverTest {
   }
 
   /** Gossip, but for a fault whenever it runs on one of the victims. */
-  private record Faulty(Fault fault, Set<String> victims) implements Stage {
+  private record Faulty(Fault fault, Set<String> victims, String folder) implements Stage {
+    Faulty(Fault fault, Set<String> victims) {
+      this(fault, victims, String.valueOf(dir));
+    }
+
     @Override
     public void run(Shard shard, Mail mail, Tally tally) {
       GOSSIP.run(shard, mail, tally);
       if (victims.contains(NodeExecutor.ofThisProcess().node())) {
         try {
           switch (fault) {
-            case KILLED -> Runtime.getRuntime().halt(1);
+            case KILLED -> {
+              Files.write(Path.of(folder, "halted-" + ProcessHandle.current().pid()), new byte[0]);
+              Runtime.getRuntime().halt(1);
+            }
             case OUT_OF_MEMORY -> tally.note(new byte[Integer.MAX_VALUE - 8]);
             case SLOW -> Thread.sleep(200);
             case ENDLESS -> {
@@ -195,6 +202,7 @@ class SparkDriverTest {
     while (victim.isAlive()) {
       assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_2")))).isEqualTo(expected);
     }
+    requireHaltedInATask(victim);
   }
 
   /** The tests after this one have mail go in two hops, and treat the master as an operator's. */
@@ -251,6 +259,7 @@ class SparkDriverTest {
       victims = holders.stream().map(rig::executor).toList();
       assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, holders))).isEqualTo(expected);
     } while (victims.stream().anyMatch(ProcessHandle::isAlive));
+    victims.forEach(SparkDriverTest::requireHaltedInATask);
   }
 
   @Test
@@ -261,6 +270,13 @@ class SparkDriverTest {
 
   @Test
   @Order(10)
+  void aShardGoesToAThirdNodeWhenBothItsHoldersDisksAreFull() throws Exception {
+    Set<String> holders = Set.copyOf(rig.placement.holders(0));
+    assertThat(epoch(rig.driver, new Faulty(Fault.THROWS, holders))).isEqualTo(expected);
+  }
+
+  @Test
+  @Order(11)
   void aStageThatKeepsRunningOutOfMemoryFailsTheEpochWithItsCause() throws Exception {
     Stage greedy = new Faulty(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
     assertThatThrownBy(() -> epoch(rig.driver, greedy))
@@ -269,21 +285,29 @@ class SparkDriverTest {
     assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
   }
 
+  /** Spark may begin a third run before it hears of the cancellation. That run would never end. */
   @Test
-  @Order(11)
-  void aBugThatShowsOnTwoExecutorsIsNotTriedOnAThird() throws Exception {
+  @Order(12)
+  void aBugThatShowsOnTwoExecutorsDoesNotWaitForAThird() throws Exception {
     String runs = Files.createDirectory(dir.resolve("runs")).toString();
+    Stage endless = new Faulty(Fault.ENDLESS, Set.of("node_0", "node_1", "node_2"));
     Stage buggy =
         (shard, mail, tally) -> {
           if (shard.index() == 0) {
-            new File(runs, NodeExecutor.ofThisProcess().node()).mkdir();
-            throw new ArithmeticException("a bug");
+            if (new File(runs, "first").mkdir() || new File(runs, "second").mkdir()) {
+              throw new ArithmeticException("a bug");
+            }
+            endless.run(shard, mail, tally);
           }
         };
     assertThatThrownBy(() -> epoch(rig.driver, buggy))
         .hasMessageContaining("a bug")
         .hasCauseInstanceOf(ArithmeticException.class);
     assertThat(new File(runs).list()).hasSize(2);
+  }
+
+  private static void requireHaltedInATask(ProcessHandle executor) {
+    assertThat(dir.resolve("halted-" + executor.pid())).exists();
   }
 
   /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */

@@ -64,8 +64,9 @@ final class EpochBuilderTest {
 
   @Test
   void aFloodUnderOneIdIsTakenInPassesAndNoBodyIsLost() throws IOException {
+    limitTasksTo(200_000);
     build(400, i -> mention("one", "Maria " + (1000 + i), LONG_TEXT, 0));
-    assertThat(passes).isGreaterThan(1);
+    assertThat(passes).isGreaterThan(4);
     assertThat(snapshot.epoch()).isOne();
     assertThat(snapshot.resolution().conflicts()).isEqualTo(399);
     assertThat(resolved()).extracting(Mention::name).containsExactly("Maria 1000");
@@ -83,12 +84,12 @@ final class EpochBuilderTest {
 
   @Test
   void shortRevisionsOfLongBodiesAreTakenInPasses() throws IOException {
-    limitTasksTo(100_000_000);
+    limitTasksTo(10_000_000);
     build(800, i -> mention("m" + i, "Maria " + i, LONG_TEXT.repeat(10), 0));
-    assertThat(passes).isOne();
-    limitTasksTo(1_000_000);
+    assertThat(passes).as("distinct ids spread evenly").isOne();
+    limitTasksTo(400_000);
     build(800, i -> mention("m" + i, "Maria " + i, null, 1));
-    assertThat(passes).isGreaterThan(1);
+    assertThat(passes).isGreaterThan(4);
     assertThat(snapshot.epoch()).isEqualTo(2);
     assertThat(snapshot.resolution().mentions()).isEqualTo(800);
     assertThat(resolved()).hasSize(800).allMatch(mention -> mention.revision() == 1);
@@ -127,7 +128,7 @@ final class EpochBuilderTest {
       local.storage.log().appender().append(Batch.of(ruling)).join();
     }
     build(0, i -> null);
-    assertThat(passes).isGreaterThan(2);
+    assertThat(passes).isGreaterThan(4);
     assertThat(snapshot.resolution().decisions()).isEqualTo(5);
     assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
   }

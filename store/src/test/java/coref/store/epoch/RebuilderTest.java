@@ -121,6 +121,15 @@ final class RebuilderTest {
   }
 
   @Test
+  void aDirectoryOfOtherWordsIsNotContinued() throws IOException {
+    Format now = Format.CURRENT;
+    Manifest old = withFormat(new Format(now.record(), now.tables(), now.model(), 0xBAD));
+
+    assertThat(builder.rebuilder().jobFor(old, false)).isPresent();
+    assertThat(builder.rebuilder().jobFor(original, false)).isEmpty();
+  }
+
+  @Test
   void aPassThatNeedsTooMuchMemoryIsHalved() throws IOException {
     List<Object> answers = answers(original);
     EpochWorkers.Factory small =

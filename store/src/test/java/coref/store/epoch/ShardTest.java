@@ -366,7 +366,7 @@ final class ShardTest {
         }
       }
     }
-    assertThat(epochsOfFirstMerge).hasSizeGreaterThan(2);
+    assertThat(epochsOfFirstMerge).hasSizeGreaterThan(3);
   }
 
   private long storedBytes() {

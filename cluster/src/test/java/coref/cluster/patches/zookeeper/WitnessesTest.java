@@ -65,6 +65,23 @@ class WitnessesTest {
   }
 
   @Test
+  void aFollowerOfAnotherLeaderIsNoWitness() {
+    VoterStatus elsewhere =
+        new VoterStatus(3, FIVE, WRITTEN, 3, 2, true, false, true, SAME, new TreeMap<>());
+    assertThat(heard(elsewhere, running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
+  }
+
+  @Test
+  void aLeaderBehindAnyWitnessIsNotVouchedFor() {
+    VoterStatus laterWrite = looking(2, new History(3, 31), false, SAME);
+    Witnesses ahead = heard(laterWrite, restarted(3), restarted(4), restarted(5));
+    assertThat(ahead.vouchFor(restarted(5), ahead.rollCall())).isFalse();
+    Witnesses behind = heard(empty(2), restarted(3), restarted(4), restarted(5));
+    assertThat(behind.vouchFor(restarted(5), behind.rollCall())).isTrue();
+  }
+
+  @Test
   void aRollCallNeedsAllAndNoLeader() {
     assertThat(heard(empty(2), empty(3), empty(4), empty(5)).rollCall()).contains(History.EMPTY);
     assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).rollCall()).contains(WRITTEN);
