@@ -62,3 +62,19 @@ Suspects are now bisected depth first, since breadth first spent each epoch's fa
 
 **What the planted bug found in our own code:** the JVM throws the same `OutOfMemoryError` object each time, and we counted a failure once for each object.
 The same share was tried for ever, which is the very defect that we were mending (`b2d28bc`).
+
+## On stock Spark
+
+Local clusters, at a load average of about 75. The first two are `bench/quarantine/run FOLDER --bug B --nodes 3 --mentions 3000`, with one poison mention in a day of 91.
+Both ended with exactly that one in quarantine, and verified before and after the retry.
+
+| planted bug | seed | until it was in quarantine |
+| --- | --- | --- |
+| exception in reading the text | 11 | 27 s |
+| an executor runs out of memory | 12 | 191 s: each failure kills two or three executors, and over 20 were started |
+| two mentions throw in `Dispatch`, before `7db8a7d` | 1003 | 303 s |
+| the same, with `7db8a7d` | 1003 | 93 s |
+
+The last two are the checker's `failing-mentions` on five nodes under load, each with a host of its own. There a task that had failed on both holders
+of its shard waited 15 s (`spark.locality.wait.node`) for a third node, in each of 16 failures. Now an exception that is no I/O error ends the stage once two executors
+have thrown it. An I/O error still waits, since a third node does cure two full disks.
