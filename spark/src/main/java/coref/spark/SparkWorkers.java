@@ -33,6 +33,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   private final JavaSparkContext spark;
   private final ShuffleLayout layout;
   private final TaskFailures failures = new TaskFailures();
+  private final ZombieTasks zombies = new ZombieTasks();
   private final List<CompletedStage> completed = new ArrayList<>();
   private final List<Future<Long>> jobs = new ArrayList<>();
   private final List<Shuffle> shuffles = new ArrayList<>();
@@ -60,6 +61,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     written = shards.mapPartitions(ShardState::open);
     delivered = written;
     spark.sc().addSparkListener(failures);
+    spark.sc().addSparkListener(zombies);
   }
 
   @Override
@@ -196,9 +198,12 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     spark.sc().removeSparkListener(failures);
+    spark.sc().removeSparkListener(zombies);
     if (spark.sc().isStopped()) {
       return;
     }
+    // They would miss the files that are deleted here, and Spark would exclude healthy executors.
+    zombies.ids().forEach(id -> spark.sc().killTaskAttempt(id, true, "its job has ended"));
     endJobs();
     cached.forEach(writes -> writes.unpersist(false));
     for (Shuffle shuffle : shuffles) {

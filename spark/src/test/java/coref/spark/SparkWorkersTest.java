@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,13 +79,33 @@ final class SparkWorkersTest {
       int task = TASKS.incrementAndGet();
       try {
         if (task == deleting) {
-          for (Path file : shuffleFiles()) {
-            Files.deleteIfExists(file);
-          }
+          deleteShuffleFiles();
         }
         if (task == failing) {
           throw new IOException("No space left on device");
         }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** The first task deletes the mail that later ones need, and never ends unless it is killed. */
+  private record LeavesAZombie() implements Stage {
+    static final CountDownLatch DELETED = new CountDownLatch(1);
+    static final CountDownLatch KILLED = new CountDownLatch(1);
+
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      try {
+        if (TASKS.incrementAndGet() == 1) {
+          deleteShuffleFiles();
+          DELETED.countDown();
+          Thread.sleep(Long.MAX_VALUE);
+        }
+        DELETED.await();
+      } catch (InterruptedException e) {
+        KILLED.countDown();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -151,13 +172,22 @@ final class SparkWorkersTest {
   }
 
   @Test
+  void noTaskOfAFailedAttemptOutlivesItsShuffleFiles() throws InterruptedException {
+    try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
+      workers.run(NOTHING);
+      TASKS.set(0);
+      workers.run(new LeavesAZombie());
+      assertThat(LeavesAZombie.KILLED.getCount()).isOne();
+    }
+    LeavesAZombie.KILLED.await();
+  }
+
+  @Test
   void aStageThatIsNotPureFailsTheEpochWhenItRunsAgain() throws IOException {
     Stage impure = (shard, mail, tally) -> mail.post(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
     try (SparkWorkers workers = workers(2)) {
       workers.run(impure);
-      for (Path file : shuffleFiles()) {
-        Files.deleteIfExists(file);
-      }
+      deleteShuffleFiles();
       assertThatThrownBy(() -> workers.run(NOTHING)).hasMessageContaining("not deterministic");
     }
   }
@@ -237,6 +267,12 @@ final class SparkWorkersTest {
       tallies.add(tally.sums());
     }
     return tallies;
+  }
+
+  private static void deleteShuffleFiles() throws IOException {
+    for (Path file : shuffleFiles()) {
+      Files.deleteIfExists(file);
+    }
   }
 
   private static List<Path> shuffleFiles() throws IOException {

@@ -70,7 +70,15 @@ final class Locality {
       return List.of();
     }
     List<Executor> left = chosen.get(shard).stream().filter(this::isUsable).toList();
-    return withoutAvoided(left.isEmpty() ? onHolders(shard) : left);
+    return left.isEmpty() ? oldestOnHolders(shard) : withoutAvoided(left);
+  }
+
+  /** A node whose executors keep dying always has the newest. Spark numbers them in order. */
+  private List<Executor> oldestOnHolders(int shard) {
+    return onHolders(shard).stream()
+        .sorted(Comparator.comparingInt(executor -> Integer.parseInt(executor.id())))
+        .limit(1)
+        .toList();
   }
 
   private synchronized List<Executor> withoutAvoided(List<Executor> all) {

@@ -61,6 +61,16 @@ final class LocalityTest {
   }
 
   @Test
+  void onceBothHoldersHaveNewExecutorsTheOneThatKeepsDyingIsPassedOver() {
+    Locality epoch = newEpoch();
+    executors.remove("1");
+    start("4", 1);
+    executors.remove("0");
+    start("10", 0);
+    assertThat(epoch.of(0)).containsExactly("executor_host1_4");
+  }
+
+  @Test
   void aNodeIsSlowAfterTwoLateStagesInARowAndForAMinute() {
     observe(9, 1, 1, 1);
     observe(1, 1, 1, 1);
