@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
 
@@ -22,8 +24,16 @@ final class ExecutorRegistry extends SparkListener {
   private final Map<String, String> nodeById = new HashMap<>();
   private final Map<String, String> liveHostById = new HashMap<>();
   private final Set<String> excluded = new HashSet<>();
-  private long addedNanos = System.nanoTime();
-  private long changedNanos = addedNanos;
+  private final Map<String, Long> heardNanosById = new HashMap<>();
+  private final LongSupplier nanoTime;
+  private long addedNanos;
+  private long changedNanos;
+
+  ExecutorRegistry(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    addedNanos = nanoTime.getAsLong();
+    changedNanos = addedNanos;
+  }
 
   /** The plug-in's message and Spark's event come on different threads, in either order. */
   synchronized void onExecutorReady(String id, String node) {
@@ -38,13 +48,14 @@ final class ExecutorRegistry extends SparkListener {
 
   synchronized void add(String id, String host) {
     liveHostById.put(id, host);
+    heard(id);
     addIfComplete(id);
   }
 
   private void addIfComplete(String id) {
     if (nodeById.containsKey(id) && liveHostById.containsKey(id)) {
       byNode.put(nodeById.get(id), new Executor(id, liveHostById.get(id), nodeById.get(id)));
-      addedNanos = System.nanoTime();
+      addedNanos = nanoTime.getAsLong();
       changedNanos = addedNanos;
     }
   }
@@ -56,8 +67,9 @@ final class ExecutorRegistry extends SparkListener {
 
   synchronized void remove(String id) {
     liveHostById.remove(id);
+    heardNanosById.remove(id);
     if (byNode.values().removeIf(executor -> executor.id.equals(id))) {
-      changedNanos = System.nanoTime();
+      changedNanos = nanoTime.getAsLong();
     }
   }
 
@@ -69,6 +81,25 @@ final class ExecutorRegistry extends SparkListener {
   @Override
   public synchronized void onExecutorUnexcluded(SparkListenerExecutorUnexcluded event) {
     excluded.remove(event.executorId());
+  }
+
+  /** Spark posts this for each heartbeat that it accepts. */
+  @Override
+  public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate event) {
+    heard(event.execId());
+  }
+
+  synchronized void heard(String id) {
+    if (liveHostById.containsKey(id)) {
+      heardNanosById.put(id, nanoTime.getAsLong());
+    }
+  }
+
+  /** Among the executors that Spark has not removed. */
+  synchronized Duration longestSilence() {
+    long now = nanoTime.getAsLong();
+    return Duration.ofNanos(
+        heardNanosById.values().stream().mapToLong(at -> now - at).max().orElse(0));
   }
 
   /** The nodes that have an executor. */
@@ -91,10 +122,10 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   synchronized Duration sinceLastAdded() {
-    return Duration.ofNanos(System.nanoTime() - addedNanos);
+    return Duration.ofNanos(nanoTime.getAsLong() - addedNanos);
   }
 
   synchronized Duration sinceLastChange() {
-    return Duration.ofNanos(System.nanoTime() - changedNanos);
+    return Duration.ofNanos(nanoTime.getAsLong() - changedNanos);
   }
 }

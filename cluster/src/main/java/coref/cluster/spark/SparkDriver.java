@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Iterables;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.placement.Placement;
+import coref.cluster.zookeeper.ZooKeepers;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -42,7 +43,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
-  private final ExecutorRegistry executors = new ExecutorRegistry();
+  private final ExecutorRegistry executors = new ExecutorRegistry(System::nanoTime);
   private final SlowNodes slowNodes = new SlowNodes(System::nanoTime);
   private final Thread starter = new Thread(this::start, "spark-start");
   private long attempts;
@@ -244,8 +245,24 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     if (!starting && (spark == null || spark.sc().isStopped())) {
       return true;
     }
+    if (hasUnremovedExecutor()) {
+      LOG.warn("Spark has not removed a silent executor, so the master is out of reach");
+      return true;
+    }
     Duration timeout = executors.hasHadAny() ? NO_EXECUTORS_TIMEOUT : FIRST_EXECUTOR_TIMEOUT;
     return executors.nodes().isEmpty() && executors.sinceLastChange().compareTo(timeout) > 0;
+  }
+
+  /**
+   * Spark removes a silent executor only once the master has agreed to kill it, and asks only once.
+   * Until then its tasks count as running. A new master would report its worker lost by this time.
+   */
+  private boolean hasUnremovedExecutor() {
+    long millis =
+        conf.getTimeAsMs("spark.storage.blockManagerHeartbeatTimeoutMs")
+            + ZooKeepers.sessionMillis(node)
+            + 2 * conf.getTimeAsMs("spark.deploy.recoveryTimeout");
+    return executors.longestSilence().toMillis() > millis;
   }
 
   @Override

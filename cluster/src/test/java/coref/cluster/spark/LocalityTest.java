@@ -17,8 +17,8 @@ final class LocalityTest {
   private static final int NODES = 4;
   private static final Set<String> RUNNERS = Set.of("0", "1", "2", "3");
 
-  private final ExecutorRegistry executors = new ExecutorRegistry();
   private final AtomicLong clock = new AtomicLong();
+  private final ExecutorRegistry executors = new ExecutorRegistry(clock::get);
   private final SlowNodes slow = new SlowNodes(clock::get);
 
   @BeforeEach
@@ -87,6 +87,15 @@ final class LocalityTest {
     observe(1, 1);
     observe(1, 1);
     assertThat(slow.nodes()).hasSize(1).isSubsetOf("2", "3");
+  }
+
+  @Test
+  void anExecutorsSilenceCountsUntilSparkRemovesIt() {
+    clock.set(Duration.ofSeconds(40).toNanos());
+    List.of("0", "1", "2", "driver").forEach(executors::heard);
+    assertThat(executors.longestSilence()).hasSeconds(40);
+    executors.remove("3");
+    assertThat(executors.longestSilence()).isZero();
   }
 
   private void observe(int... secondsByNode) {
