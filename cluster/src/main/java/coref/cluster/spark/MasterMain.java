@@ -1,5 +1,6 @@
 package coref.cluster.spark;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.node.ChildMain;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
@@ -7,11 +8,30 @@ import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Logins;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.LoggerFactory;
 
 /** Starts Spark's master as {@code sbin/start-master.sh} does, with the node's settings. */
 final class MasterMain {
+  private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
+
+  /** Three times {@code spark.deploy.recoveryTimeout}. */
+  static final int MAX_CHECKS_IN_RECOVERY = 8;
+
   private MasterMain() {}
+
+  /**
+   * A deposed master that wakes up may delete a znode before it exits. If its successor then fails
+   * to delete the same one, it stays in recovery for good and starts no executor (Spark 4.3.0).
+   */
+  static void awaitStuckRecovery(BooleanSupplier recovering, Duration pause) {
+    for (int checks = 0; checks < MAX_CHECKS_IN_RECOVERY; ) {
+      Uninterruptibles.sleepUninterruptibly(pause);
+      checks = recovering.getAsBoolean() ? checks + 1 : 0;
+    }
+  }
 
   public static void main(String[] args) throws IOException {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
@@ -22,6 +42,18 @@ final class MasterMain {
             .toList();
     System.setProperty("spark.deploy.zookeeper.url", String.join(",", voters));
     System.getProperties().putAll(SparkSettings.forDaemon(node));
+    Masters masters = Masters.of(node);
+    Duration pause = CHECK_EVERY.multipliedBy(node.slack());
+    Thread watchdog =
+        new Thread(
+            () -> {
+              awaitStuckRecovery(() -> masters.isRecovering(node.address()), pause);
+              LoggerFactory.getLogger(MasterMain.class).warn("Recovery does not end; restarting");
+              Runtime.getRuntime().halt(1);
+            },
+            "recovery-check");
+    watchdog.setDaemon(true);
+    watchdog.start();
     ChildMain.run(
         "org.apache.spark.deploy.master.Master",
         List.of(

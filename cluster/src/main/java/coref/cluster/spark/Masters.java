@@ -90,6 +90,16 @@ record Masters(String url, List<URI> pages, String authorization) {
     }
   }
 
+  /** Whether the master on this node says that it is recovering. */
+  boolean isRecovering(Address node) {
+    try {
+      URI json = URI.create("http://" + node.hostAndPort(Port.MASTER_PAGES) + "/json/");
+      return JSON.readTree(read(open(json))).path("status").asText().contains("RECOVER");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private Active ask(URI page) throws IOException {
     JsonNode state = JSON.readTree(read(open(page.resolve("/json/"))));
     String status = state.path("status").asText();
