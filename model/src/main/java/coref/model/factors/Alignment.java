@@ -128,6 +128,10 @@ final class Alignment {
     if (firstLoose && name.words.length > 1 && leader.words.length > 1) {
       return Relation.VARIANT;
     }
+    if (relation == Relation.TYPOS && (looseInName | looseInLeader) != 0) {
+      // Two slips and a missing word are too many accidents: Seonju would pass for any Seung X.
+      return Relation.LOOKALIKE;
+    }
     return looseInName == 0 ? Relation.PART : Relation.REFINEMENT;
   }
 
