@@ -1,6 +1,7 @@
 package coref.store;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -26,8 +27,12 @@ public interface IngestLog {
   /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
   void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
 
-  /** The same, but it passes over the entries that no running node has. */
-  default void readSurvivors(long stream, long first, long end, Consumer<Batch> consumer)
+  /**
+   * The same, but it passes over the entries that no running node has. It fails if a node that is
+   * down may have such an entry, unless that is one of {@code goneNodes}.
+   */
+  default void readSurvivors(
+      long stream, long first, long end, List<String> goneNodes, Consumer<Batch> consumer)
       throws IOException {
     read(stream, first, end, consumer);
   }

@@ -101,8 +101,12 @@ public final class UnreadableLedgers {
     return List.copyOf(probe.found.values());
   }
 
-  /** Reads the entries that some bookie has intact, and passes over the others. */
-  public void readSurvivors(long id, long first, long end, Ledgers.EntryConsumer consumer)
+  /**
+   * Reads the entries that some bookie has intact, and passes over the others. If one of those may
+   * be on a node that is down and not known to be gone, it reports the entry and fails.
+   */
+  public void readSurvivors(
+      long id, long first, long end, List<String> goneNodes, Ledgers.EntryConsumer consumer)
       throws IOException {
     LedgerFolders.sync(ledgers.zooKeeper());
     Set<BookieId> up = new LedgerCensus(ledgers).bookiesUp();
@@ -111,9 +115,23 @@ public final class UnreadableLedgers {
         Optional<byte[]> stored = read(ledger, entry, up);
         if (stored.isPresent()) {
           consumer.accept(RawEntries.payloadOf(stored.get()));
+          continue;
+        }
+        List<String> down = downNodes(ledger.getEnsembleAt(entry), up).toList();
+        if (!goneNodes.containsAll(down)) {
+          report(ledgers.zooKeeper(), id, entry);
+          throw new IOException(
+              "Entry %d of ledger %d may survive on the nodes %s, which are down"
+                  .formatted(entry, id, down));
         }
       }
     }
+  }
+
+  private static Stream<String> downNodes(List<BookieId> holders, Set<BookieId> up) {
+    return holders.stream()
+        .filter(it -> !up.contains(it))
+        .map(it -> LedgerCensus.nodeOf(it).toString());
   }
 
   private Optional<byte[]> read(LedgerMetadata ledger, long entry, Set<BookieId> up)
@@ -210,10 +228,7 @@ public final class UnreadableLedgers {
         if (read(ledger, entry, up).isEmpty()) {
           List<BookieId> holders = ledger.getEnsembleAt(entry);
           failing.addAll(holders);
-          Stream<String> down =
-              holders.stream()
-                  .filter(it -> !up.contains(it))
-                  .map(it -> LedgerCensus.nodeOf(it).toString());
+          Stream<String> down = downNodes(holders, up);
           List<String> earlier = found.containsKey(id) ? found.get(id).downNodes() : List.of();
           found.put(
               id,

@@ -81,10 +81,11 @@ final class LedgerLog implements IngestLog {
   }
 
   @Override
-  public void readSurvivors(long stream, long first, long end, Consumer<Batch> consumer)
+  public void readSurvivors(
+      long stream, long first, long end, List<String> goneNodes, Consumer<Batch> consumer)
       throws IOException {
     new UnreadableLedgers(ledgers.get())
-        .readSurvivors(stream, first, end, entry -> consumer.accept(decode(entry)));
+        .readSurvivors(stream, first, end, goneNodes, entry -> consumer.accept(decode(entry)));
   }
 
   /** Drops whole streams. Later cuts leave them out: a stream's id is never used again. */

@@ -160,18 +160,31 @@ class StorageFaultsTest {
               storage.findUnreadable(Set.of(), Cut.EMPTY, cut).stream()
                   .anyMatch(it -> it.isStream() && it.downNodes().isEmpty()));
 
-      Set<String> ids = new HashSet<>();
-      for (var stream : cut.streams().entrySet()) {
-        storage
-            .log()
-            .readSurvivors(
-                stream.getKey(),
-                0,
-                stream.getValue().entries(),
-                batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
-      }
-      assertThat(ids).containsExactly("kept");
+      assertThat(survivors(storage, cut, List.of())).containsExactly("kept");
+
+      // A node that goes down during a salvage may have an entry that the others lack.
+      rig.kill(1);
+      List<String> down = List.of(rig.node(1).address().toString());
+      assertThat(Rig.retry(() -> survivors(storage, cut, down))).containsExactly("kept");
+      assertThatThrownBy(() -> survivors(storage, cut, List.of()))
+          .hasMessageContaining("may survive on the nodes " + down);
     }
+  }
+
+  private static Set<String> survivors(Storage storage, Cut cut, List<String> goneNodes)
+      throws IOException {
+    Set<String> ids = new HashSet<>();
+    for (var stream : cut.streams().entrySet()) {
+      storage
+          .log()
+          .readSurvivors(
+              stream.getKey(),
+              0,
+              stream.getValue().entries(),
+              goneNodes,
+              batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
+    }
+    return ids;
   }
 
   /** The new node's voter cannot start until a founder is lost: its port is taken. */

@@ -84,7 +84,7 @@ final class Salvager {
     long unpublished = 0;
     for (Damage.Ledger ledger : damage.irreplaceable()) {
       if (ledger.kind() == Kind.LOG) {
-        long gone = appendSurvivors(ledger.id(), published.cut(), cut);
+        long gone = appendSurvivors(ledger, published.cut(), cut);
         taken.put(ledger.id(), cut.of(ledger.id()));
         unpublished += gone;
         ledgers.add("log", ledger.id(), gone);
@@ -116,7 +116,8 @@ final class Salvager {
   }
 
   /** Returns how many of the stream's waiting mentions did not survive. */
-  private long appendSurvivors(long stream, Cut published, Cut cut) throws IOException {
+  private long appendSurvivors(Damage.Ledger ledger, Cut published, Cut cut) throws IOException {
+    long stream = ledger.id();
     Cut.Position from = published.of(stream);
     Cut.Position to = cut.of(stream);
     long[] gone = {to.mentions() - from.mentions()};
@@ -127,6 +128,7 @@ final class Salvager {
               stream,
               from.entries(),
               to.entries(),
+              ledger.downNodes(),
               batch -> {
                 appender.append(batch).join();
                 gone[0] -= batch.mentions();
