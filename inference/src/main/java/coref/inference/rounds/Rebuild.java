@@ -121,11 +121,17 @@ public final class Rebuild {
         Math.min(model.corpusSize(), size.mentions()));
   }
 
-  /** What a refit had rescored is gone with the other derived tables. */
+  /**
+   * What a refit had rescored is gone with the other derived tables. The model that it has replaced
+   * may be lost too, so that one is let go: its common values are found again when they are used.
+   */
   private static Refit restarted(Refit refit) {
-    return refit != null && refit.phase() == Phase.RESCORING
+    if (refit == null) {
+      return null;
+    }
+    return refit.phase() == Phase.RESCORING
         ? new Refit(Phase.FITTING, null, null, 0)
-        : refit;
+        : new Refit(refit.phase(), null, refit.slice(), 0);
   }
 
   private Tally buildSlices(Context context, Resolution resolution, long shards) {

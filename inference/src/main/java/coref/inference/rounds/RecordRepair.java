@@ -178,6 +178,7 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       boolean damaged = repair.damaged.contains(shard.index());
       if (damaged) {
         shard.clear(Tables.RESTLESS); // A lost segment may have deleted these rows.
+        Unsealing.clear(shard); // The marked mentions may be lost.
       }
       LossList lost = new LossList();
       LongSet told = new LongOpenHashSet();

@@ -7,6 +7,10 @@ import coref.inference.decisions.Ruling;
 import coref.inference.rounds.OverflowException;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
+import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -127,6 +131,35 @@ final class RebuilderTest {
 
     assertThat(builder.rebuilder().jobFor(old, false)).isPresent();
     assertThat(builder.rebuilder().jobFor(original, false)).isEmpty();
+  }
+
+  @Test
+  void theLostModelThatARefitHasJustReplacedIsNotNeededAgain() throws IOException {
+    Resolution was = original.resolution();
+    Fitted lost = new Fitted("old", "999999:old", 1, 0, 1);
+    Resolution reviewing =
+        new Resolution(
+            was.epoch(),
+            was.mentions(),
+            was.entities(),
+            was.score(),
+            was.conflicts(),
+            was.model(),
+            was.generation(),
+            0,
+            new Refit(Phase.REVIEWING, lost, new Slice(0, 1), 0),
+            0,
+            was.companies(),
+            was.decisions(),
+            was.contradicted(),
+            was.quarantine());
+    Manifest base =
+        new Manifest(
+            original.epoch(), 0, original.cut(), reviewing, original.segments(), original.report());
+
+    Manifest rebuilt = builder.rebuilder().rebuild(base, blob -> blob == 999_999);
+
+    assertThat(next(rebuilt, List.of()).resolution().refit()).isNull();
   }
 
   @Test
