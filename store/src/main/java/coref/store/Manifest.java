@@ -92,8 +92,7 @@ public record Manifest(
 
   /** The epoch that this one replaces as the newest. Only a restore passes over numbers. */
   public long previousEpoch() {
-    Provenance.Restore restore = provenance.restore();
-    return restore != null && restore.epoch() == epoch ? restore.emptyEpoch() : epoch - 1;
+    return provenance.epochBefore(epoch);
   }
 
   /** Each shard's stack. It may wait for the storage: see {@link Stacks}. */

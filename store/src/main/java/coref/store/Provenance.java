@@ -38,6 +38,11 @@ public record Provenance(Format format, Restore restore, Salvage salvage) {
     return new Provenance(format, restore, last);
   }
 
+  /** The epoch that this one replaces as the newest. */
+  public long epochBefore(long epoch) {
+    return restore != null && restore.epoch == epoch ? restore.emptyEpoch : epoch - 1;
+  }
+
   /** What is added to each new ticket, so that it outranks those of restored decisions. */
   public long ticketOffset() {
     return restore == null ? 0 : restore.lastTicket;

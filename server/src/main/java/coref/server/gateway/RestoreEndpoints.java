@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Takes an export into {@link Staging} while the service is empty, and tells how far it has come.
@@ -69,8 +70,10 @@ final class RestoreEndpoints implements AutoCloseable {
         });
   }
 
+  /** Also while mentions wait, since a restore that keeps failing holds them back. */
   CompletableFuture<Reply> abort(Request request) {
     return whileEmpty(
+        Manifest::isEmpty,
         () -> {
           staging.clear();
           return describe(epochs.lastSeen());
@@ -89,16 +92,16 @@ final class RestoreEndpoints implements AutoCloseable {
         .toCompletableFuture()
         .thenCompose(
             upload ->
-                whileEmpty(() -> reader.read(upload.read()))
+                whileEmpty(this::isEmpty, () -> reader.read(upload.read()))
                     .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release())));
   }
 
-  private CompletableFuture<Reply> whileEmpty(Callable<Reply> work) {
+  private CompletableFuture<Reply> whileEmpty(Predicate<Manifest> empty, Callable<Reply> work) {
     return epochs
         .latest()
         .thenCompose(
             snapshot ->
-                isEmpty(snapshot)
+                empty.test(snapshot)
                     ? pool.call(work)
                     : completedFuture(
                         new Problem(

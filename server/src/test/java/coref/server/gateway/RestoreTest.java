@@ -166,6 +166,24 @@ class RestoreTest {
         .containsAll(whole.lines(ExportFile.ASSIGNMENTS));
   }
 
+  /** Otherwise one that keeps failing would hold those mentions back for ever. */
+  @Test
+  void aRestoreCanBeAbortedWhileAcknowledgedMentionsWaitForIt() throws Exception {
+    rig.epochsHeld = true;
+    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
+    new Thread(waiting).start();
+    Rig.await(() -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+    waiting.cancel(true);
+    assertThat(rig.post(Rig.mention("meanwhile", "Alan Turing")).status()).isEqualTo(200);
+
+    rig.client().delete("/v1/restore");
+    rig.close();
+
+    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    Rig.await(() -> rig.client().latest().path("epoch").asLong() > 0);
+    assertThat(rig.client().latest().path("mentions").asLong()).isOne();
+  }
+
   @Test
   void aDamagedOrPartialExportIsRefusedBeforeAnythingIsSent() throws Exception {
     assertThatThrownBy(() -> client().restore(slices.subList(0, 1), verifier, 0))

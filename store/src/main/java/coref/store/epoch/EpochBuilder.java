@@ -110,7 +110,8 @@ final class EpochBuilder {
   /** The last argument is for {@link Source#beginsLoad}. */
   Manifest build(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
       throws IOException {
-    attempts.follow(base.epoch() + 1);
+    // Attempts are counted from the published epoch, also if a restore passes over numbers.
+    attempts.follow(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
       Manifest next = new Attempt(base, cut, refitRequests, beginsLoad).build();
       rations.built(ration, next.report().bytesWritten() > 0);
