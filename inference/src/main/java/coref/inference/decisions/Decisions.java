@@ -32,6 +32,8 @@ public final class Decisions {
   static final int LOCATED = 19;
   static final int MENTION_ORDERS = 20;
   static final int ENTITY_ORDERS = 21;
+  static final int QUARANTINED = 25;
+  static final int MISSING = 26;
   static final int TIES = 31;
 
   private Decisions() {}

@@ -36,8 +36,11 @@ record Locate(int generation) implements Stage {
     if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of ties has its decisions judged again when it is released.
       Tied.replace(shard, handle, new long[0]);
-    } else if (assignment != null) {
-      // A gateway lets no unknown mention through. Even so, one must not stop the epochs.
+      mail.post(Decisions.QUARANTINED, Docket.HOME).string(id);
+    } else if (assignment == null) {
+      // A gateway lets no unknown mention through, but a salvage may have given this one up since.
+      mail.post(Decisions.MISSING, Docket.HOME).string(id);
+    } else {
       boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
       mail.post(Decisions.LOCATED, Docket.HOME)
           .string(id)

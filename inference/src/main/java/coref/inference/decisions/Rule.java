@@ -1,6 +1,7 @@
 package coref.inference.decisions;
 
 import coref.inference.decisions.Locate.Located;
+import coref.inference.decisions.Ruling.Signature;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
@@ -17,6 +18,9 @@ import java.util.Map;
 
 /** Judges the decisions on the summoned mentions, and gives each of those its {@link Order}. */
 record Rule() implements Stage {
+  private static final String LOST =
+      "One of its mentions was lost. Make it again after sending the mention.";
+
   /** A decision that stands, without the bulk of its verdict. */
   private record Standing(long key, long ticket, Decision decision) {}
 
@@ -24,7 +28,10 @@ record Rule() implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     List<Located> mentions = Located.receive(mail);
     Clerk clerk = new Clerk(shard, tally);
-    List<Standing> standing = standingOn(mentions, clerk.docket());
+    mail.each(Decisions.MISSING, (docket, in) -> revokeAllOn(in.string(), clerk));
+    List<String> ids = new ArrayList<>(mentions.stream().map(Located::id).toList());
+    mail.each(Decisions.QUARANTINED, (docket, in) -> ids.add(in.string()));
+    List<Standing> standing = standingOn(ids, clerk.docket());
     Judgement judgement =
         new Judgement(mentions, standing.stream().map(Standing::decision).toList());
     Map<String, LongArrayList> ties = new LinkedHashMap<>();
@@ -45,13 +52,23 @@ record Rule() implements Stage {
     sendOrders(mentions, judgement, ties, mail);
   }
 
+  /** No export would verify while a decision stands on a mention that it does not have. */
+  private static void revokeAllOn(String missing, Clerk clerk) {
+    for (Standing one : standingOn(List.of(missing), clerk.docket())) {
+      Verdict before = clerk.docket().verdict(one.key);
+      Signature signature = new Signature(before.lastMade(), before.made().time(), "coref", LOST);
+      Verdict after = before.after(new Ruling(one.decision, true, signature));
+      clerk.replace(one.key, before, after.judged(false, List.of()));
+    }
+  }
+
   /** The oldest first. */
-  private static List<Standing> standingOn(List<Located> mentions, Docket docket) {
+  private static List<Standing> standingOn(List<String> mentions, Docket docket) {
     Map<Long, Standing> found = new LinkedHashMap<>();
-    for (Located mention : mentions) {
-      for (long key : docket.keysOn(mention.id())) {
+    for (String mention : mentions) {
+      for (long key : docket.keysOn(mention)) {
         Verdict verdict = docket.verdict(key);
-        if (verdict.stands() && verdict.decision().mentions().contains(mention.id())) {
+        if (verdict.stands() && verdict.decision().mentions().contains(mention)) {
           found.putIfAbsent(key, new Standing(key, verdict.made().ticket(), verdict.decision()));
         }
       }

@@ -82,6 +82,18 @@ final class DecisionsTest {
     assertThat(phases).contains(Phase.RESCORING, Phase.REVIEWING);
   }
 
+  /** The ruling was still in the log when a salvage gave up its mentions. */
+  @Test
+  void aRulingOnAMentionThatWasLostIsRevoked() {
+    add("g", 3, "Maria Okafor", MARIA);
+    epoch(false);
+    List<Decision> orphans =
+        List.of(make(SAME, "g0", "lost"), make(DIFFERENT, "g1", "lost"), make(SAME, "lost", "too"));
+    standing.clear();
+    epoch(false);
+    assertThat(orphans).allMatch(decision -> verdictOn(decision).status() == Status.REVOKED);
+  }
+
   @Test
   void anEntityOfTwoPeopleIsTheOneSuspect() {
     add("g", 21, "Maria Okafor", MARIA);

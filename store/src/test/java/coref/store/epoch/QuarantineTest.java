@@ -20,9 +20,12 @@ import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.store.Batch;
+import coref.store.Cut;
 import coref.store.EpochPointer;
 import coref.store.EpochReport.StageReport;
+import coref.store.Format;
 import coref.store.Manifest;
+import coref.store.Provenance;
 import coref.store.Segment;
 import coref.store.answers.Page;
 import coref.store.answers.SnapshotReader;
@@ -182,6 +185,29 @@ final class QuarantineTest {
   }
 
   @Test
+  void aMentionAtFaultIsFoundAlsoInTheEpochThatARestoreSkipsTo() throws Exception {
+    buggyStage = "Gather";
+    send(0, 6, "m4"::equals);
+    Manifest empty = pointer.latest();
+    Provenance provenance =
+        new Provenance(Format.CURRENT, new Provenance.Restore("an export", empty.epoch(), 10, 0));
+    Manifest restored =
+        new Manifest(
+            9, 0, empty.cut(), empty.resolution(), 0, empty.stacks(), empty.report(), provenance);
+    Cut cut = local.storage.log().cut(empty.cut());
+    for (int attempt = 0; attempt < 5 && pointer.latest().isEmpty(); attempt++) {
+      builder.attempts().follow(empty.epoch() + 1); // As the loop does.
+      try {
+        pointer.publish(builder.build(restored, cut, 0));
+      } catch (ArithmeticException e) {
+        assertThat(e).isSameAs(BUG);
+      }
+    }
+    assertThat(pointer.latest().epoch()).isEqualTo(10);
+    assertThat(quarantine()).extracting(QuarantinedMention::id).containsExactly("m4");
+  }
+
+  @Test
   void withManyAtFaultTheEpochIsPublishedAndLaterOnesReleaseTheInnocent() throws Exception {
     send(0, 60, id -> false);
     publish();
@@ -230,6 +256,12 @@ final class QuarantineTest {
     send(60, 90, id -> false);
     assertThat(publish().decisions()).isOne();
     assertThat(quarantine()).extracting(QuarantinedMention::id).containsOnly("m1", "m30");
+    assertThat(pointer.latest().resolution().contradicted()).as("they are apart").isOne();
+
+    buggyStage = "none";
+    pointer.requestRetry();
+    assertThat(publish().contradicted()).isZero();
+    assertThat(entityOf.get("m1")).isEqualTo(entityOf.get("m30"));
   }
 
   @ParameterizedTest
