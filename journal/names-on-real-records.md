@@ -117,3 +117,12 @@ and `Likeness` still has its thresholds of length. We tried to drop `COPIED` and
 
 On a generated million the new classes have about 5% of the samples in a flight recording of `resolve`.
 Its B-cubed F1 went from .958 to .960, and its worst false merge from 103 strangers to 30 (`coref generate --mentions 1000000 --seed 11`).
+
+## A sound-alike that bridged a hundred names
+
+With all of the above, one seed in three still put 1,822 mentions of patentsview_inventors under 246 spellings into one entity. A table of the pairs' name terms showed the bridge.
+Seung Hoon Lee and Seung Won Lee conflict, at -29 nats. But Seonju Lee cost each of them only 2.5, and was no rival: Seonju sounds like Seung, which is two slips, and the other
+syllable passed for a middle name. Two slips and a missing word are now a lookalike (`6cb26dd`). On the tuning part, with seed 0, pairwise F1 went from .871 to .930, and five other
+sets moved by .003 at most (`bench/accuracy`). We found this after the held-out third had been scored once, by looking at the largest entity of the whole set.
+
+That entity still has 575 mentions under 78 spellings. Given names of one word that have the same consonants, such as Seonghun and Seungjun, still pass for slips unless the sample has both.
