@@ -8,7 +8,47 @@ and not a trade-off. We allowed a day to take 1.5 times as long. [docs/epochs-on
 
 ## What it costs
 
-@RESULTS@
+**A day takes 1.9 times as long on 128 nodes, and 1.56 times on eight. Both miss the 1.5.** A paused node misses the aim of 20 s too.
+
+The machines were VMs of one core and 4 GiB (AMD EPYC), whose network is a tunnel on the same core. There were four shards and 10 queries a second for each node, and one run of each.
+The bases are **small**, to fit the time that we had: 125,000 and 400,000 mentions a node, where the target is 3 million. Spark's cost is mostly fixed, so a larger day would show a smaller ratio; we did not measure one.
+Times are in seconds, and misses are in bold.
+
+    bench/ladder/node DIR RESULTS HOST HOSTS --cores 1 --set engine=shifts       # or without it
+    bench/ladder/client HOSTS --mentions 16000000 --seed 142 --no-verify --part I --parts 16 --queries 80 --day-mentions 12800 --days 4
+    bench/ladder/client ... --day-mentions 7680000 --days 6
+    bench/ladder/strike DIR HOST MENTIONS pause 15                                # or kill 15, or slow
+
+**128 nodes** (`5a30c39`; the same machines in turn; the five seeds had four cores, of which the executor used one).
+
+| | shifts | stock Spark |
+| --- | --- | --- |
+| the base of 16 million, from cold | 171 | 277 |
+| a day of 7.68 million: days 3, 5 and 6 | 40.5, 38.5, 47.2 | **72.2, 88.4, 80.2** |
+| a tiny epoch, of 12,800 mentions | 3.6, 3.5, 3.4 | 27.0, 20.5, 20.2 |
+| a day with a node paused for 25 s; late against the mean day | 47.1; 5 | 105.2; **25** (33 against the day before) |
+| a day with a node killed; late | 46.9; 5 | 95.2; 15 |
+| a slow node | not measured | not measured |
+
+On stock Spark none of 594,000 queries failed or was wrong, and the clients' p99 was 42 to 151 ms. We stopped the shifts' clients before they had reported theirs. An empty stage took 0.25 s, and one with a little mail 0.6 to 1 s.
+Day 2 is left out (40.5 and 89.0 s): on stock Spark it waited for an epoch of the day before.
+
+We made a mistake in this run. The tiny days had 5,731 ids that the large days lack, so the service rightly held that many more mentions than the scripts expected. Each day was therefore timed until a snapshot held it,
+settled or not, and **the slow node's script ended as soon as it began**, on both engines.
+
+**8 nodes** (shortly before `914c86f`, so without the rule for slow nodes and two smaller savings; a base of 3.2 million, seed 141). The two clusters ran side by side on different machines. From about the third day, 54 more machines shared their network.
+
+| | shifts | stock Spark |
+| --- | --- | --- |
+| the base, from cold, with its refit | 292 | 438 |
+| a day of 600,000 | 31.8, 32.8, 41.0, 37.6 | **52.9, 53.3, 56.8, 60.1** |
+| queries' p99 in the first two, ms | 64 | 52 |
+| a day with a node ten times slower | 51.1 | 154.7 |
+| a day with a node paused for 25 s; late against days 3 and 4 | 67.6; **28** | 104.6; **46** |
+| a tiny epoch | not measured | 10.7, in the table below |
+| a killed node | not measured | not measured |
+
+So **the present rule for slow nodes has not been timed** on real machines. What would win the time back is fewer tasks: fewer stages, or fewer shards for each core.
 
 ## The design, and what else we weighed
 
@@ -56,6 +96,10 @@ with one for each node, the loss of a node doubles an epoch.
   that starts on a busy core must get its first heartbeat out in time, or none would ever join.
 - **Spark's retries hide a cause, and take long.** A task that kills its executor ends as another task's failure to fetch; it took four rounds of dead executors. A bug took 18 s for each failure, since the third attempt
   waited 15 s for a holder. A listener now keeps the real cause, and gives the stage up once two executors have met it.
+- **A running application does need its master.** Spark removes a silent executor only after the master has agreed to kill it, and asks once. The independent checker cut off the active master's node, and epochs of 6 s
+  took 57 to 132. An executor now exits after 10 failed heartbeats, not 60, and a distributor resigns if one has been silent for 30 s and is still there. That bounds the delay, and still misses the aim.
+- **A master can stay in recovery for good.** We paused all three for 38 s, and the distributor resigned meanwhile. The old master woke and deleted the application's znode, and the new one threw when it did the same. No executor
+  was ever started again. A master now exits after 16 s in recovery. The race did not come back in one more try, so that remedy has only a unit test.
 - **`cleanShuffleDependencies` visits every path of the lineage,** and the paths can double with each stage. It stops at an RDD that is marked as persistent, so we mark them first.
 
 ## What was lost with the shifts
