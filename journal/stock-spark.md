@@ -30,7 +30,7 @@ Times are in seconds, and misses are in bold.
 | a day with a node killed; late | 46.9; 5 | 95.2; 15 |
 | a slow node | not measured | not measured |
 
-On stock Spark none of 594,000 queries failed or was wrong, and the clients' p99 was 42 to 151 ms. We stopped the shifts' clients before they had reported theirs. An empty stage took 0.25 s, and one with a little mail 0.6 to 1 s.
+On stock Spark, at the 14 of 16 clients that reported, none of 594,000 queries failed or was wrong, and p99 was 42 to 151 ms. We stopped the shifts' clients before they had reported theirs. An empty stage took 0.25 s, and one with a little mail 0.6 to 1 s.
 Day 2 is left out (40.5 and 89.0 s): on stock Spark it waited for an epoch of the day before.
 
 We made a mistake in this run. The tiny days had 5,731 ids that the large days lack, so the service rightly held that many more mentions than the scripts expected. Each day was therefore timed until a snapshot held it,
