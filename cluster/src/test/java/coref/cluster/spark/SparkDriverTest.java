@@ -312,8 +312,10 @@ class SparkDriverTest {
 
   /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
   private void pauseInATask(Path inTask) throws Exception {
-    ProcessHandle victim = rig.executor("node_1");
     for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
+      // Spark has replaced the last round's victim if its pause was long.
+      awaitExecutors();
+      ProcessHandle victim = rig.executor("node_1");
       Files.deleteIfExists(inTask);
       try {
         Stage pausing = new Pausing(inTask.toString());
