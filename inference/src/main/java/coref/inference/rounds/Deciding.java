@@ -38,9 +38,12 @@ final class Deciding {
       throw new OverflowException("decisions concern over " + summoned + " mentions");
     }
     totals.add(Decisions.rule(workers, context.generation()));
-    long most =
-        workers.run(new Lift(context)).sums().values().stream().max(Long::compare).orElse(0L);
-    if (news > FEW && most > context.settings().taskBytes() / EXPANSION) {
+    // Halving a pass divides its entities, but makes no entity smaller. So each counts only up to
+    // its share of the limit, and any number of decisions on a few huge entities take one pass.
+    long maxBytes = context.settings().taskBytes() / EXPANSION;
+    Tally bytesByShard = workers.run(new Lift(context, maxBytes / FEW));
+    long most = bytesByShard.sums().values().stream().max(Long::compare).orElse(0L);
+    if (news > FEW && most > maxBytes) {
       throw new OverflowException("decisions bring " + most + " bytes of entities to one shard");
     }
     return Rounds.regroup(workers, context);
