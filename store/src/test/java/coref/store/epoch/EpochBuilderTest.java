@@ -133,6 +133,28 @@ final class EpochBuilderTest {
     assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
   }
 
+  @Test
+  void manyDecisionsOnOneHugeEntityTakeOnePass() throws IOException {
+    limitTasksTo(1L << 30);
+    build(
+        1500,
+        i -> {
+          Map<String, String> attrs = new HashMap<>(Map.of("identifier", "40417735"));
+          IntStream.range(0, 60).forEach(key -> attrs.put("k" + key, "v" + key + "x" + i));
+          return new Mention("m" + i, null, Mention.Type.COMPANY, "Northgate Ltd", attrs, null);
+        });
+    assertThat(snapshot.resolution().entities()).isOne();
+    limitTasksTo(4_500_000); // The entity takes about a seventh of that.
+    for (int ticket = 1; ticket <= 20; ticket++) {
+      Decision decision = new Decision(Decision.Kind.SAME, "m0", "m" + ticket);
+      Ruling ruling = new Ruling(decision, false, new Ruling.Signature(ticket, 0, "", ""));
+      local.storage.log().appender().append(Batch.of(ruling)).join();
+    }
+    build(0, i -> null);
+    assertThat(snapshot.resolution().decisions()).isEqualTo(20);
+    assertThat(passes).isOne();
+  }
+
   private static Mention mention(String id, String name, String context, long revision) {
     return new Mention(id, null, Mention.Type.PERSON, name, Map.of(), context, revision, Map.of());
   }
