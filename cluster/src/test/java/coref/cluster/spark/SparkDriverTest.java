@@ -290,11 +290,13 @@ class SparkDriverTest {
   @Order(12)
   void aBugThatShowsOnTwoExecutorsDoesNotWaitForAThird() throws Exception {
     String runs = Files.createDirectory(dir.resolve("runs")).toString();
+    String nodes = Files.createDirectory(dir.resolve("nodes-that-threw")).toString();
     Stage endless = new Faulty(Fault.ENDLESS, Set.of("node_0", "node_1", "node_2"));
     Stage buggy =
         (shard, mail, tally) -> {
           if (shard.index() == 0) {
             if (new File(runs, "first").mkdir() || new File(runs, "second").mkdir()) {
+              new File(nodes, NodeExecutor.ofThisProcess().node()).mkdir();
               throw new ArithmeticException("a bug");
             }
             endless.run(shard, mail, tally);
@@ -303,7 +305,7 @@ class SparkDriverTest {
     assertThatThrownBy(() -> epoch(rig.driver, buggy))
         .hasMessageContaining("a bug")
         .hasCauseInstanceOf(ArithmeticException.class);
-    assertThat(new File(runs).list()).hasSize(2);
+    assertThat(new File(nodes).list()).hasSize(2);
   }
 
   private static void requireHaltedInATask(ProcessHandle executor) {
@@ -312,15 +314,16 @@ class SparkDriverTest {
 
   /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
   private void pauseInATask(Path inTask) throws Exception {
+    ProcessHandle victim = rig.executor("node_1");
     for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
-      // Spark has replaced the last round's victim if its pause was long.
-      awaitExecutors();
-      ProcessHandle victim = rig.executor("node_1");
       Files.deleteIfExists(inTask);
       try {
         Stage pausing = new Pausing(inTask.toString());
         assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkRig.isStopped(victim))))
             .isEqualTo(expected);
+        assertThat(paused.get() || victim.isAlive())
+            .as("the stage ends before Spark has killed the paused executor")
+            .isTrue();
       } finally {
         if (paused.get() || Files.exists(inTask)) {
           while (victim.isAlive() && !SparkRig.isStopped(victim)) {
