@@ -78,3 +78,10 @@ Both ended with exactly that one in quarantine, and verified before and after th
 The last two are the checker's `failing-mentions` on five nodes under load, each with a host of its own. There a task that had failed on both holders
 of its shard waited 15 s (`spark.locality.wait.node`) for a third node, in each of 16 failures. Now an exception that is no I/O error ends the stage once two executors
 have thrown it. An I/O error still waits, since a third node does cure two full disks.
+
+## Found afterwards
+
+- **Halving does not shrink one entity.** A pass was halved while its decisions brought too many bytes of entities to one shard. With a company of 15 million values and two decisions a second, every pass ended at 16 decisions and took
+  10 s or more, so each epoch was longer than the last. The independent checker found it (`--seed 1102 --kinds huge-entity`). An entity now counts for at most a sixteenth of that limit (`3792120`).
+- A review of where restore, salvage and the quarantine meet found seven bugs (`a401986` to `6ce7ab4`). The worst: a salvage passed over log entries that a node might hold which had gone down *after* the operator's consent; and a restore's
+  jump in epochs reset the count of failures, so a bad mention was never quarantined.

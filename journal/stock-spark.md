@@ -107,3 +107,9 @@ with one for each node, the loss of a node doubles an epoch.
 Executors no longer outlive their driver, and the standby cannot start Spark ahead. With the distributor's and the active master's nodes both paused, the next small epoch was published 44 s later
 (`cluster up --nodes 5`, one run, on a shared 32-core VM at a load of 70). Spark's ports answer a stranger with an error where they used to hang up; [deploy.md](../docs/deploy.md#ports-and-security) says what that allows. Each node has a worker of
 about 145 MB, and three have a master of 155 MB. The service needs an operator's Spark to be of our minor release; it ran on `pip install pyspark==4.3.0`.
+
+## Found in review
+
+- After a pause, the tasks of the failed attempt were never killed. Once their epoch's shuffles were deleted they failed to fetch, and Spark excluded their *healthy* executors for a minute. An epoch now kills its tasks as it ends (`6bc9189`).
+- A node whose executors kept dying got its shards back once their other holder had been replaced too. It is now passed over (the same commit).
+- `SparkDriverTest`'s paused executor once outlasted the test's 180 s, at a load of 75 on 32 cores, and we have no log of it. Probably the stage took so long that Spark had killed the paused process. The test now says so if that happens, and still fails.
