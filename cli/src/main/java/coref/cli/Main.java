@@ -25,6 +25,7 @@ public final class Main {
           AblateCommand.class,
           EvaluateCommand.class,
           EvaluateSharesCommand.class,
+          SearchLossCommand.class,
           VerifyCommand.class,
           ServeCommand.class,
           IngestCommand.class,

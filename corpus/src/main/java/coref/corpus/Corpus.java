@@ -6,6 +6,7 @@ import coref.corpus.filings.FilingClerk;
 import coref.corpus.filings.Schedule;
 import coref.corpus.world.Circle;
 import coref.corpus.world.Dice;
+import coref.corpus.world.TrueEntity;
 import coref.model.BadInputException;
 import coref.model.Mention;
 import java.util.ArrayList;
@@ -13,6 +14,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * A made-up register with planted truth. Nothing is stored: any mention of billions is computed
@@ -81,6 +86,45 @@ public final class Corpus {
         calendar.start(day),
         calendar.start(day) + size(day),
         filing -> filing.parties().forEach(party -> consumer.accept(party.id())));
+  }
+
+  /**
+   * Gives the id and the true entity of each mention that is {@linkplain Truth#number numbered} in
+   * [from, to), if its entity is wanted. The others cost little.
+   */
+  public void forEachId(
+      long from, long to, LongPredicate wanted, ObjLongConsumer<String> consumer) {
+    forEachParty(
+        from,
+        to,
+        party -> wanted.test(party.id()),
+        (filing, i) -> consumer.accept(filing.mentionId(i), filing.parties().get(i).id()));
+  }
+
+  /** The same, with the whole mentions. */
+  public void forEachOf(
+      long from, long to, Predicate<TrueEntity> wanted, Consumer<Planted> consumer) {
+    forEachParty(
+        from,
+        to,
+        wanted,
+        (filing, i) ->
+            consumer.accept(new Planted(clerk.write(filing).get(i), filing.parties().get(i).id())));
+  }
+
+  private void forEachParty(
+      long from, long to, Predicate<TrueEntity> wanted, ObjIntConsumer<Filing> consumer) {
+    schedule.forEach(
+        from,
+        to,
+        filing -> {
+          for (int i = 0; i < filing.parties().size(); i++) {
+            long number = filing.first() + i;
+            if (number >= from && number < to && wanted.test(filing.parties().get(i))) {
+              consumer.accept(filing, i);
+            }
+          }
+        });
   }
 
   /**

@@ -5,6 +5,8 @@ import coref.cli.bench.Result.CatchUp;
 import coref.corpus.Corpus;
 import coref.corpus.CorpusPart;
 import coref.corpus.Recipe;
+import coref.corpus.evaluation.SearchLoss;
+import coref.corpus.evaluation.TruthSample;
 import coref.model.BadInputException;
 import coref.server.client.CorefClient;
 import coref.server.client.Exporter;
@@ -120,6 +122,7 @@ public final class MainJob {
         days.isEmpty() ? null : Breakdown.of(reports),
         paced,
         quality,
+        plan.part.index() == 0 ? measureSearchLoss() : null,
         verdict.passed(),
         verdict.failures());
   }
@@ -304,6 +307,12 @@ public final class MainJob {
       verdict.fail("the export is wrong: " + e.getMessage());
       return null;
     }
+  }
+
+  private SearchLoss measureSearchLoss() throws IOException, InterruptedException {
+    log.accept("measuring the recall that the search lost");
+    return ServiceLoss.measure(
+        client, TruthSample.of(filings.corpus(), figure("mentions"), ServiceLoss.SAMPLE));
   }
 
   private long figure(String name) {

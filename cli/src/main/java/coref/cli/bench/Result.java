@@ -1,6 +1,7 @@
 package coref.cli.bench;
 
 import coref.corpus.Recipe;
+import coref.corpus.evaluation.SearchLoss;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param base loading what the service lacked before the first timed day
  * @param total the timed days together
  * @param queries the latencies during the timed days: of all questions, and of each kind
+ * @param searchLoss after the last day; of several clients, the first measures it
  * @param passed the checks that held, in words
  */
 public record Result(
@@ -22,6 +24,7 @@ public record Result(
     Breakdown epochs,
     Paced paced,
     List<Quality.Row> quality,
+    SearchLoss searchLoss,
     List<String> passed,
     List<String> failures) {
 

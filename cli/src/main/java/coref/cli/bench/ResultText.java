@@ -39,6 +39,9 @@ public final class ResultText {
           "B-cubed", "mentions", "precision", "recall", "F1", "F1 from scratch");
       result.quality().forEach(this::print);
     }
+    if (result.searchLoss() != null) {
+      line("%n%s", result.searchLoss().describe());
+    }
     line("");
     result.passed().forEach(finding -> line("ok      %s", finding));
     result.failures().forEach(finding -> line("FAILED  %s", finding));

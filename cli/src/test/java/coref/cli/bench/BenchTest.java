@@ -2,10 +2,12 @@ package coref.cli.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import coref.corpus.CorpusPart;
 import coref.corpus.Profile;
 import coref.corpus.Recipe;
+import coref.corpus.evaluation.SearchLoss;
 import coref.model.BadInputException;
 import coref.server.client.Parallel;
 import coref.server.gateway.Listener;
@@ -50,6 +52,11 @@ class BenchTest {
           run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 0, 0, 0, 1, true, true));
       assertThat(second.base()).isNull();
       assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
+      // So small a corpus is drawn whole, but for its giant.
+      SearchLoss loss = second.searchLoss();
+      assertThat(loss.mentions()).isBetween(3000L, 3540L);
+      assertThat(loss.recall()).isCloseTo(second.quality().get(0).recall(), within(0.02));
+      assertThat(loss.precision()).isCloseTo(second.quality().get(0).precision(), within(0.02));
       StringWriter text = new StringWriter();
       new ResultText(new PrintWriter(text)).print(second);
       assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");

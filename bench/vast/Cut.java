@@ -1,0 +1,89 @@
+import coref.corpus.Corpus;
+import coref.corpus.Planted;
+import coref.corpus.Profile;
+import coref.corpus.Recipe;
+import coref.corpus.world.Company;
+import coref.corpus.world.Person;
+import coref.corpus.world.TrueEntity;
+import coref.corpus.world.Years;
+import coref.model.Hashes;
+import coref.model.Mention;
+import coref.model.MentionJson;
+import coref.model.features.Words;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Cuts out of a corpus all true entities of some family names and first words of companies, so
+ * that every key with such a word is as crowded as in the whole. Only their mentions are written,
+ * which is what makes a billion affordable. Some whole circles go to a second file, to fit on.
+ */
+public final class Cut {
+  private static final long FITTED = 4_000_000;
+  private static final int BATCHES = 32;
+  private static final int TASKS = 64;
+
+  /** FOLDER MENTIONS K HOT_NAME_SHARE. With a hot name, that is all that is cut out. */
+  public static void main(String[] args) throws IOException {
+    Path folder = Files.createDirectories(Path.of(args[0]));
+    long size = Long.parseLong(args[1]);
+    long oneIn = Long.parseLong(args[2]);
+    double hot = Double.parseDouble(args[3]);
+    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 78, size).withSkew(hot, 0));
+    long fittedOneIn = Math.max(1, size / FITTED);
+    try (PrintStream mentions = open(folder.resolve("base.ndjson"));
+        PrintStream truth = open(folder.resolve("truth.tsv"));
+        PrintStream fitted = open(folder.resolve("fitted.ndjson"))) {
+      for (int batch = 0; batch < BATCHES; batch++) {
+        long from = size * batch / BATCHES;
+        long to = size * (batch + 1) / BATCHES;
+        Predicate<TrueEntity> isCut = party -> hot > 0 ? Corpus.hasHotName(party.id()) : word(party) % oneIn == 0;
+        for (Planted planted : find(corpus, from, to, isCut)) {
+          write(planted.mention(), mentions);
+          truth.print(planted.mention().id() + "\t" + planted.entity() + "\n");
+        }
+        Predicate<TrueEntity> isFitted = party -> Hashes.of(party.circle().company(0).id(), 1) % fittedOneIn == 0;
+        find(corpus, from, to, isFitted).forEach(planted -> write(planted.mention(), fitted));
+      }
+    }
+    Files.writeString(folder.resolve("times"), Long.toString(fittedOneIn));
+  }
+
+  private static List<Planted> find(Corpus corpus, long from, long to, Predicate<TrueEntity> wanted) {
+    return IntStream.range(0, TASKS).parallel().mapToObj(task -> {
+      List<Planted> found = new ArrayList<>();
+      corpus.forEachOf(from + (to - from) * task / TASKS, from + (to - from) * (task + 1) / TASKS, wanted, found::add);
+      return found;
+    }).flatMap(List::stream).toList();
+  }
+
+  private static long word(TrueEntity party) {
+    String name = party instanceof Person person
+        ? person.name(Years.FIRST_DAY).family().usual()
+        : ((Company) party).name(Years.FIRST_DAY).brand().usual();
+    StringBuilder word = new StringBuilder("x");
+    for (int i = 0; i < name.length() && name.charAt(i) != ' '; i++) {
+      char letter = Character.toLowerCase(name.charAt(i));
+      if (letter >= 'a' && letter <= 'z') {
+        word.append(letter);
+      }
+    }
+    return Hashes.of(Words.sound(word.substring(word.length() > 1 ? 1 : 0)), 5);
+  }
+
+  private static void write(Mention mention, PrintStream out) {
+    out.writeBytes(MentionJson.toBytes(mention));
+    out.write('\n');
+  }
+
+  private static PrintStream open(Path file) throws IOException {
+    return new PrintStream(new BufferedOutputStream(Files.newOutputStream(file)));
+  }
+}
