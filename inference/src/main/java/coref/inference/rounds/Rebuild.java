@@ -1,5 +1,7 @@
 package coref.inference.rounds;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.inference.decisions.Decisions;
 import coref.inference.rounds.Refitting.Size;
 import coref.inference.rows.Resolution;
@@ -9,9 +11,13 @@ import coref.inference.rows.Resolution.Quarantine;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Pipeline;
+import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import coref.model.Mention;
 import coref.model.Model;
+import java.io.Serializable;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 
 /**
@@ -19,12 +25,28 @@ import java.util.function.Function;
  * and the decisions. No mention changes its entity. It reads no old summary or key, and needs no
  * old model, so the record may come from another version of coref or from an export.
  *
+ * <p>A mention that makes it fail is quarantined, and leaves its entity in the epoch that is built
+ * on the result.
+ *
  * <p>The entities are built one slice at a time, each in a pass that is written to disk before the
  * next begins. So memory follows the size of a slice, and not that of the corpus.
  */
 public final class Rebuild {
   /** A pass that is still too large then holds one huge entity, which no halving makes smaller. */
   private static final int MAX_HALVINGS = 5;
+
+  /**
+   * More unreadable mentions than both of these stop the rebuild. So many would lose their entity
+   * ids to a bug that is better mended first.
+   */
+  private static final long MAX_UNREADABLE = 100;
+
+  private static final double MAX_UNREADABLE_SHARE = 0.01;
+
+  /** Reads one mention as the stages of {@link Passes#built} do, and throws if they would. */
+  public interface Indexer extends Serializable {
+    void read(Mention mention);
+  }
 
   /** Runs stages on shards whose entities, pages and key index have been dropped. */
   public interface Passes {
@@ -44,6 +66,11 @@ public final class Rebuild {
      * new in {@link coref.inference.rows.Tables#CHANGES}.
      */
     void built(Pipeline workers, Resolution resolution, Slice slice);
+
+    Indexer indexer();
+
+    /** Drops the derived tables that earlier passes have written. */
+    void startOver();
   }
 
   /** The record does not assign each of its mentions to an entity. */
@@ -59,6 +86,11 @@ public final class Rebuild {
   private final Settings settings;
   private final Passes passes;
 
+  /** Null until it has been chosen. */
+  private Fitted fitted;
+
+  private long mentions;
+
   public Rebuild(Models models, Settings settings, Passes passes) {
     this.models = models;
     this.settings = settings;
@@ -72,14 +104,46 @@ public final class Rebuild {
    * @param model the one to score under, or null to fit one
    */
   public Resolution run(Resolution previous, Model model) {
+    for (long unreadable = 0; ; passes.startOver()) {
+      try {
+        return attempt(previous, model);
+      } catch (IncompleteRecordException | CancellationException e) {
+        throw e;
+      } catch (RuntimeException | StackOverflowError e) {
+        Tally found = Thread.currentThread().isInterrupted() ? new Tally() : quarantineUnreadable();
+        if (found.get(QuarantineUnreadable.FOUND) == 0) {
+          throw e;
+        }
+        unreadable += found.get(QuarantineUnreadable.FOUND);
+        if (unreadable > Math.max(MAX_UNREADABLE, MAX_UNREADABLE_SHARE * mentions)) {
+          throw new IllegalStateException(
+              "%d mentions cannot be read, too many to quarantine. One is %s"
+                  .formatted(unreadable, new String(found.notes().get(0), UTF_8)),
+              e);
+        }
+      }
+    }
+  }
+
+  /** Reading every mention an extra time is dear, so it is done only after a failure. */
+  private Tally quarantineUnreadable() {
+    String address = fitted == null ? null : fitted.address();
+    Stage stage = new QuarantineUnreadable(models, address, passes.indexer());
+    return passes.run(workers -> workers.run(stage));
+  }
+
+  private Resolution attempt(Resolution previous, Model model) {
     int generation = 1 - previous.generation();
     long retryRequests = previous.quarantine().retryRequests();
     Tally counts = passes.run(workers -> count(workers, generation, retryRequests));
     Size size = new Size(counts.get(Counts.ADDED), counts.get(Counts.COMPANIES));
-    if (size.mentions() == 0) {
+    mentions = size.mentions();
+    if (mentions == 0) {
       return Resolution.EMPTY;
     }
-    Fitted fitted = passes.run(workers -> choose(workers, previous, model, size));
+    if (fitted == null) {
+      fitted = passes.run(workers -> choose(workers, previous, model, size));
+    }
     Refit refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
     Context context =
         new Context(

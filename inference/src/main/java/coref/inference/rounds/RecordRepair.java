@@ -6,6 +6,7 @@ import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.LossList;
 import coref.inference.rows.Members;
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
@@ -49,6 +50,7 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   private static final int TYPES = 2;
   private static final int LOST = 3;
   private static final int EVICTIONS = 4;
+  private static final int NOT_ALONE = 5;
 
   /** Returns a tally whose notes are the parts of a {@link LossList}. */
   public Tally run(Workers workers) {
@@ -191,8 +193,9 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
             } else if (damaged || told.add(assignment.entity())) {
               mail.post(TYPES, assignment.entity())
                   .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
-                  .varint(damaged && lookup.isQuarantined(handle) ? 1 : 0)
-                  .fixed64(damaged ? handle : Ids.NONE);
+                  .varint(lookup.isQuarantined(handle) ? 1 : 0)
+                  .varint(damaged ? 1 : 0)
+                  .fixed64(handle);
             }
             return true;
           });
@@ -222,29 +225,30 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
     }
   }
 
-  /** {@code handle} is {@link Ids#NONE} for the mentions of a shard that is whole. */
-  private record Member(boolean person, boolean quarantined, long handle) {}
+  /** A shard that is not damaged sends one member for all that it has of an entity. */
+  private record Member(boolean person, boolean quarantined, boolean damaged, long handle) {}
 
   /**
-   * An out-of-date row may name a retired entity, be a revision of the other type, or put a mention
-   * back in quarantine, where it has to be alone.
+   * An out-of-date row may name a retired entity, be a revision of the other type, or bring a
+   * mention together with one in quarantine, which has to be alone.
    */
   private record CheckEntities() implements Stage {
     @Override
     public void run(Shard shard, Mail mail, Tally tally) {
       mail.byKey(
           TYPES,
-          in -> new Member(in.varint() == 1, in.varint() == 1, in.fixed64()),
+          in -> new Member(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
           (entity, members) -> {
             if (shard.get(Tables.REDIRECTS, entity) != null) {
               shard.delete(Tables.REDIRECTS, entity);
               searchAgain(entity, shard);
             }
-            members.sort(Comparator.comparingLong(Member::handle));
+            members.sort(Comparator.comparing(Member::damaged).thenComparingLong(Member::handle));
             for (Member member : members) {
-              if (member.person != members.get(0).person
-                  || (member.quarantined && members.size() > 1)) {
+              if (member.person != members.get(0).person) {
                 mail.post(EVICTIONS, member.handle);
+              } else if (member.quarantined && members.size() > 1) {
+                mail.post(NOT_ALONE, member.handle);
               }
             }
           });
@@ -262,6 +266,13 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       LossList lost = new LossList();
       mail.each(EVICTIONS, (handle, in) -> repair.assignNewEntity(handle, shard, lost));
       lost.addTo(tally);
+      mail.each(
+          NOT_ALONE,
+          (handle, in) -> {
+            String error = Quarantined.fromRow(shard.get(Tables.QUARANTINE, handle)).error();
+            shard.put(
+                Tables.QUARANTINE, handle, new Quarantined(Quarantined.NOT_ALONE, error).toRow());
+          });
     }
   }
 }

@@ -15,9 +15,7 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import coref.model.Mention;
 import coref.model.Model;
-import coref.model.Summary;
 import java.util.Arrays;
 
 /**
@@ -75,7 +73,7 @@ record Resummarize(Context context, Slice slice, long[] from, int halvings) impl
           bundles.add(
               entity,
               handle,
-              summaryOf(lookup.evidence(handle), model).tie(Tied.now(shard, handle)));
+              model.summarize(lookup.evidence(handle)).tie(Tied.now(shard, handle)));
           return true;
         });
     bundles.flush();
@@ -96,15 +94,5 @@ record Resummarize(Context context, Slice slice, long[] from, int halvings) impl
   /** The same stage, taking half as much. */
   Resummarize halved() {
     return new Resummarize(context, slice, from, halvings + 1);
-  }
-
-  /** An epoch would put such a mention in quarantine. A rebuild may not take it from its entity. */
-  private static Summary summaryOf(Mention mention, Model model) {
-    try {
-      return model.summarize(mention);
-    } catch (RuntimeException e) {
-      throw new IllegalStateException(
-          "the model cannot read the mention \"" + mention.id() + "\": " + e, e);
-    }
   }
 }

@@ -17,6 +17,8 @@ import coref.model.Model;
 import coref.model.features.Features;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Moves mentions into the quarantine and out of it, between {@link Admit} and {@link Dispatch}.
@@ -47,11 +49,19 @@ record UpdateQuarantine(Resolution previous, Models models, Recovery recovery) i
         before.retryRequests());
   }
 
+  /** Throws if the model cannot read the mention or, without one, if no fit could. */
+  static void read(Mention mention, Model model) {
+    var unused = model == null ? Features.of(mention) : model.summarize(mention);
+  }
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Editor editor = new Editor(shard, tally);
     if (previous.quarantine().mentions() > 0) {
       editor.changed().forEach(editor::releaseIfRevised);
+    }
+    if (previous.quarantine().pending() > 0) {
+      editor.separateAfterRebuild();
     }
     if (recovery == null) {
       return;
@@ -117,6 +127,25 @@ record UpdateQuarantine(Resolution previous, Models models, Recovery recovery) i
       }
     }
 
+    /** All at once, whatever the pass is for, since the score is inexact until they are alone. */
+    void separateAfterRebuild() {
+      Map<Long, String> errors = new TreeMap<>();
+      shard.scan(
+          Tables.QUARANTINE,
+          (handle, row) -> {
+            Quarantined entry = Quarantined.fromRow(row);
+            if (entry.failedAt() == Quarantined.NOT_ALONE) {
+              errors.put(handle, entry.error());
+            }
+            return true;
+          });
+      errors.forEach(
+          (handle, error) -> {
+            markChanged(handle);
+            put(handle, new Quarantined(requests, error));
+          });
+    }
+
     void release(long handle) {
       markChanged(handle);
       remove(handle);
@@ -128,9 +157,8 @@ record UpdateQuarantine(Resolution previous, Models models, Recovery recovery) i
      */
     void screen(long handle) {
       Model model = previous.model() == null ? null : models.load(previous.model().address());
-      Mention mention = lookup.mention(handle);
       try {
-        var unused = model == null ? Features.of(mention) : model.summarize(mention);
+        read(lookup.mention(handle), model);
       } catch (RuntimeException | StackOverflowError e) {
         put(handle, new Quarantined(requests, e.toString()));
       }

@@ -9,12 +9,19 @@ import java.util.function.LongConsumer;
 /**
  * Why a mention is in quarantine: a row of {@link Tables#QUARANTINE}.
  *
- * @param failedAt how many retries had been requested when it failed alone, or {@link #SUSPECT}
+ * @param failedAt how many retries had been requested when it failed alone, or {@link #SUSPECT}, or
+ *     {@link #NOT_ALONE}
  * @param error of the pass that it was in
  */
 public record Quarantined(long failedAt, String error) {
   /** It has only failed together with other mentions, and may be innocent. */
   public static final long SUSPECT = -1;
+
+  /**
+   * A rebuild has left it in an entity with other mentions. The next pass takes it out, so no
+   * published snapshot has such a row.
+   */
+  public static final long NOT_ALONE = -2;
 
   private static final int MAX_ERROR_CHARS = 300;
 

@@ -2,13 +2,52 @@ package coref.inference.rounds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.rows.Assignment;
+import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
+import coref.inference.rows.Quarantined;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Tables;
 import coref.inference.stage.LocalWorkers;
+import coref.model.ByteWriter;
+import coref.model.Mention;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordRepairTest {
+  /** Either may be out of date: the assignment of the one, or the quarantine of the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQuarantinedMentionThatIsNoLongerAloneIsMarkedToLeave(int damagedShard) {
+    try (LocalWorkers workers = new LocalWorkers(2, 1)) {
+      workers.run(
+          (shard, mail, tally) -> {
+            long handle = shard.sharding().firstKey(shard.index());
+            ByteWriter body = new ByteWriter();
+            new Mention("m" + shard.index(), null, Mention.Type.PERSON, "Ada King", Map.of(), null)
+                .writeTo(body);
+            shard.put(Tables.MENTIONS, handle, body.toBytes());
+            shard.put(Tables.of(0).assignments(), handle, new Assignment(7, Ids.NONE).toRow());
+            if (shard.index() == 0) {
+              shard.put(Tables.QUARANTINE, handle, new Quarantined(0, "a bug").toRow());
+            }
+          });
+
+      new RecordRepair(Resolution.EMPTY, Set.of(damagedShard)).run(workers);
+
+      workers.run(
+          (shard, mail, tally) -> {
+            if (shard.index() == 0) {
+              assertThat(Quarantined.fromRow(shard.get(Tables.QUARANTINE, 0)))
+                  .isEqualTo(new Quarantined(Quarantined.NOT_ALONE, "a bug"));
+            }
+          });
+    }
+  }
+
   /** The mark is in a newer segment than the mention, so it outlives the loss of the older one. */
   @Test
   void aLostMentionThatWasMarkedForUnsealingDoesNotFailTheNextEpoch() {

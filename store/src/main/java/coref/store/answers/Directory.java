@@ -3,6 +3,7 @@ package coref.store.answers;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Pipeline;
 import coref.inference.stage.Stage;
+import coref.model.Mention;
 import coref.store.Format;
 
 /**
@@ -29,6 +30,12 @@ public final class Directory {
       workers.run(new Origins.Trace(resolution));
       workers.defer(new Origins.Chronicle(epoch));
     }
+  }
+
+  /** Reads the mention as {@link #update} would, to find out whether that throws. */
+  public static void read(Mention mention) {
+    var unused = new Contribution().add(mention, 1);
+    var unusedWords = SearchName.of(Contribution.shorten(mention.name()));
   }
 
   /** Copies the {@link History} out of the directory's files, where {@link Format#FIRST} has it. */

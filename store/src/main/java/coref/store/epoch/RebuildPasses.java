@@ -9,6 +9,7 @@ import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution;
 import coref.inference.stage.Pipeline;
 import coref.store.EpochReport;
+import coref.store.Family;
 import coref.store.Manifest;
 import coref.store.Provenance;
 import coref.store.Segment;
@@ -80,6 +81,20 @@ final class RebuildPasses implements Rebuild.Passes {
     LOG.info(
         "epoch {}: rebuilding slice {} of {}", base.epoch() + 1, slice.index() + 1, slice.of());
     Directory.update(workers, resolution, base.epoch() + 1, Pass.REBUILD);
+  }
+
+  @Override
+  public Rebuild.Indexer indexer() {
+    return Directory::read;
+  }
+
+  @Override
+  public void startOver() {
+    try {
+      retain(segment -> segment.family() == Family.RECORD);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -5,7 +5,6 @@ import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Fitted;
 import coref.model.Model;
-import coref.store.Family;
 import coref.store.Format;
 import coref.store.Manifest;
 import coref.store.answers.Directory;
@@ -103,7 +102,7 @@ final class Rebuilder {
             && base.provenance().format().model() == Model.format()
             && !lost.test(StoredModels.blobOf(fitted.address()));
     Model model = keepsModel ? StoredModels.load(site.storage().blobs(), fitted.address()) : null;
-    passes.retain(segment -> segment.family() == Family.RECORD);
+    passes.startOver();
     Resolution rebuilt =
         new Rebuild(passes.models(), settings, passes).run(base.resolution(), model);
     return passes.result(rebuilt, base.provenance().upgraded());

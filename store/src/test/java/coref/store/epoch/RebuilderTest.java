@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.decisions.Ruling;
+import coref.inference.decisions.Tied;
 import coref.inference.rounds.OverflowException;
 import coref.inference.rounds.Settings;
+import coref.inference.rows.Ids;
+import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.Decision;
 import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Summary;
 import coref.store.Batch;
 import coref.store.Blobs;
 import coref.store.EpochReport.StageReport;
@@ -30,22 +36,29 @@ import coref.store.answers.HandleRange;
 import coref.store.answers.NameQuery;
 import coref.store.answers.ShardAnswers;
 import coref.store.answers.SnapshotReader;
+import coref.store.answers.SnapshotReader.QuarantinedMention;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds 900 mentions in slices of 100 for each shard. One entity has 600 of them. */
 final class RebuilderTest {
@@ -122,6 +135,52 @@ final class RebuilderTest {
     Manifest next = next(upgraded, Batch.of(List.of(mention("new", 50))));
     assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
     assertThat(next.resolution().settled()).isTrue();
+  }
+
+  /** An upgrade fails in the fit, and any other rebuild in a slice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMentionThatCannotBeReadIsQuarantinedAndAllOthersKeepTheirIds(boolean upgrade)
+      throws IOException {
+    List<String> unreadable = List.of("m3", "m30", "large7");
+    Map<String, String> before = assignment(original);
+    makeUnreadable(unreadable);
+    Format now = Format.CURRENT;
+    Manifest base =
+        withFormat(
+            new Format(now.record(), now.tables(), now.model() - (upgrade ? 1 : 0), now.words()));
+
+    Manifest next = next(builder.rebuilder().rebuild(base, blob -> false), List.of());
+
+    assertThat(reader(next).quarantine(10, null).join().items())
+        .extracting(QuarantinedMention::id)
+        .containsExactlyInAnyOrderElementsOf(unreadable);
+    assertThat(next.resolution().quarantine()).isEqualTo(new Resolution.Quarantine(3, 0, 0));
+    assertThat(next.resolution().contradicted()).as("m3 has left m6").isEqualTo(3);
+    Map<String, String> after = assignment(next);
+    for (String id : unreadable) {
+      assertThat(Collections.frequency(after.values(), after.get(id))).isOne();
+      before.put(id, after.get(id));
+    }
+    // Only the decision on m3 had held these together.
+    List<String> released = List.of("m4", "m5", "m6", "m7", "m8");
+    released.forEach(id -> before.put(id, after.get(id)));
+    assertThat(after).isEqualTo(before);
+    assertThat(next.resolution().entities()).isEqualTo(Set.copyOf(after.values()).size());
+    assertThat(next.resolution().score()).isEqualTo(scoreFromText(next));
+    ChangeFeed splits =
+        ChangeFeed.of(original.epoch(), next.epoch(), List.of(EntityChange.Kind.SPLIT));
+    assertThat(reader(next).changes(splits, 10).join().items())
+        .extracting(change -> Ids.format(change.entity()))
+        .contains(after.get("m31"), after.get("large0"));
+  }
+
+  @Test
+  void aVersionThatCannotReadManyMentionsDoesNotTakeTheirIds() throws IOException {
+    makeUnreadable(IntStream.range(0, 101).mapToObj(i -> "m" + i).toList());
+
+    assertThatThrownBy(() -> builder.rebuilder().rebuild(original, blob -> false))
+        .hasMessageMatching("101 mentions cannot be read.*\"m\\d+\".*");
   }
 
   @Test
@@ -246,6 +305,62 @@ final class RebuilderTest {
       local.storage.log().appender().append(batch).join();
     }
     return builder.build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  /** No valid mention is known to fail, so their stored bodies lose the last byte. */
+  private void makeUnreadable(List<String> ids) {
+    Stage truncate =
+        (shard, mail, tally) -> {
+          for (String id : ids) {
+            long handle = Lookup.keyOf(id);
+            if (shard.sharding().shardOf(handle) == shard.index()) {
+              byte[] body = shard.get(Tables.MENTIONS, handle);
+              shard.put(Tables.MENTIONS, handle, Arrays.copyOf(body, body.length - 1));
+            }
+          }
+        };
+    RebuildPasses edit = new RebuildPasses(local.site, local.workers, SEARCH, original);
+    edit.run(workers -> workers.run(truncate));
+    original = edit.result(original.resolution(), original.provenance());
+  }
+
+  private Map<String, String> assignment(Manifest snapshot) throws IOException {
+    Map<String, String> entityOf = new HashMap<>();
+    forEachMention(
+        snapshot,
+        (lookup, handle) ->
+            entityOf.put(
+                Lookup.idOf(lookup.rows().get(Tables.MENTIONS, handle)),
+                Ids.format(lookup.assignment(handle).entity())));
+    return entityOf;
+  }
+
+  private long scoreFromText(Manifest snapshot) throws IOException {
+    Model model = StoredModels.load(local.storage.blobs(), snapshot.resolution().model().address());
+    Map<Long, Summary> entities = new HashMap<>();
+    forEachMention(
+        snapshot,
+        (lookup, handle) ->
+            entities
+                .computeIfAbsent(lookup.assignment(handle).entity(), absent -> model.empty())
+                .add(
+                    model.summarize(lookup.evidence(handle)).tie(Tied.now(lookup.rows(), handle))));
+    return entities.values().stream().mapToLong(Summary::score).sum();
+  }
+
+  private void forEachMention(Manifest snapshot, ObjLongConsumer<Lookup> visitor)
+      throws IOException {
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        Lookup lookup = new Lookup(view, snapshot.resolution());
+        view.scan(
+            Tables.MENTIONS,
+            (handle, row) -> {
+              visitor.accept(lookup, handle);
+              return true;
+            });
+      }
+    }
   }
 
   private Manifest withFormat(Format format) {
