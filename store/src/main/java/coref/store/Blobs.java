@@ -16,6 +16,15 @@ public interface Blobs {
     }
   }
 
+  /** The blob is still being written, or its writer died. It was never confirmed to anybody. */
+  final class IncompleteException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public IncompleteException(long id) {
+      super("Blob %d is not complete".formatted(id));
+    }
+  }
+
   /** In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it. */
   long STAGED = (1 << 28) - 2;
 

@@ -136,7 +136,7 @@ final class LedgerBlobs implements Blobs {
     ReadHandle ledger = ledgers.get().open(id);
     try {
       if (!ledger.isClosed()) {
-        throw new IOException("Blob %d is not complete".formatted(id));
+        throw new IncompleteException(id);
       }
       try (OutputStream out = Files.newOutputStream(file)) {
         ledgers.get().read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);

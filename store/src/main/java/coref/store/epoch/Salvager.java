@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,6 +60,13 @@ final class Salvager {
 
   /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
   Manifest salvage(Manifest published, Damage damage) throws IOException {
+    // An upload that waits would be dropped once the log's survivors are published.
+    Optional<Rebuilder.Job> restore =
+        published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
+    return withoutLosses(restore.isEmpty() ? published : restore.get().run(), damage);
+  }
+
+  private Manifest withoutLosses(Manifest published, Damage damage) throws IOException {
     LOG.warn("epoch {}: going on without {}", published.epoch() + 1, damage.ledgers());
     Set<Long> lostBlobs =
         damage.ledgers().stream()

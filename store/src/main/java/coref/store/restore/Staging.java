@@ -2,6 +2,7 @@ package coref.store.restore;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.BadInputException;
 import coref.store.Blobs;
@@ -121,8 +122,11 @@ public final class Staging {
     blobs.write(JSON.writeValueAsBytes(note), Blobs.STAGED_NOTE);
   }
 
-  /** One that cannot be read is still being written, or its writer died. Its client will retry. */
-  private Map<Long, Note> notes(List<Blobs.Listed> listed) {
+  /**
+   * Passes over a note that is incomplete, since its client will retry. One that cannot be read is
+   * a failure: without it, an epoch could be published that ends a restore which was confirmed.
+   */
+  private Map<Long, Note> notes(List<Blobs.Listed> listed) throws IOException {
     Map<Long, Note> found = new TreeMap<>();
     for (Blobs.Listed blob : listed) {
       if (blob.epoch() == Blobs.STAGED_NOTE) {
@@ -130,13 +134,23 @@ public final class Staging {
           Note note = notes.get(blob.id());
           found.put(
               blob.id(), note != null ? note : JSON.readValue(blobs.read(blob.id()), Note.class));
-        } catch (IOException e) {
+        } catch (Blobs.IncompleteException | JsonProcessingException e) {
           LOG.debug("passing over the staged blob {}", blob.id(), e);
+        } catch (IOException e) {
+          failUnlessDeleted(blob, e);
         }
       }
     }
     notes.putAll(found);
     notes.keySet().retainAll(found.keySet());
     return found;
+  }
+
+  private void failUnlessDeleted(Blobs.Listed blob, IOException failure) throws IOException {
+    if (blobs.list().contains(blob)) {
+      throw new IOException(
+          "An upload for a restore cannot be read. If its nodes are gone for good, run `coref restore --abort`, and restore again",
+          failure);
+    }
   }
 }
