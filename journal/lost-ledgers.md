@@ -56,4 +56,14 @@ On five nodes, putting one of the three `bookie/` folders back let epochs go on 
 
 - It cannot name lost mentions: their ids were only in what is lost. Nor can it see that a lost segment held a newer revision, or the revocation of a decision.
 - It gives up a whole segment for one unreadable entry, and does not look for its rows in older retained snapshots or in a node's `segments/` cache.
-- A quarantine row that is lost lets its mention into the rebuild, which then fails on it.
+
+## What an audit found
+
+Four suspicions from reading the code. A test confirmed each before it was mended.
+
+| | now |
+| --- | --- |
+| A bookie's I/O error counted as "no copy", so a salvage could give up data on a disk that only failed for a while | The node is listed under `down_nodes`, and giving it up takes `--nodes-are-gone`. To fail the check instead would have hidden a lasting error for ever. A file that is missing or cut short still counts as no copy |
+| An old assignment could put a mention into the entity of a quarantined one on another shard, where the score is not exact | The quarantined one [leaves in the salvage's epoch](one-rebuild.md#a-mention-that-cannot-be-read) |
+| Salvaging the log of an empty service published its survivors, which dropped a restore that was waiting | The restore comes first, in the same epoch |
+| So did any epoch while the restore's note could not be read | The epoch waits. Only a note that was never completed is passed over |

@@ -85,6 +85,20 @@ The price is that a stray feed which gets published during the upload wins, and 
 It cannot recompute the score without keeping every old model's code. Exit 0 with a warning would be convenient, but 0 promises that the score was recomputed, and scripts
 read no warnings. So it exits with 1 and names `--no-score`, which checks everything else. `restore` takes such an export.
 
+### A mention that cannot be read
+
+At first it stopped the rebuild, so that an upgrade would never cost an id. But a salvage has no old version to go back to, and one lost quarantine row was enough to stop it for good.
+These were weighed by argument:
+
+| | |
+| --- | --- |
+| Try every mention before the rebuild | Parses the corpus once more in every rebuild, for a bug that nearly none meets. The fit can fail too, so it would be twice |
+| Give the mention a new entity inside the rebuild | A second way to mint ids, write the history and judge decisions again, which would hardly ever run |
+| **After a failure, try every mention, and begin again with placeholders for those that fail** | The placeholder stays in its entity, marked. The epoch's first pass treats it as revised, and the ordinary stages do the rest |
+
+The price: such a rebuild takes up to twice as long, and one that fails for another reason reads the mentions once before it is repeated. Above 100 mentions and 1% of the corpus it still stops,
+since a version that bad should not take ids apart.
+
 ## What it costs
 
 `SERVE_OPTS="-Xmx2g -XX:ActiveProcessorCount=4" SEED=8103 bench/upgrade OLD/coref DIR serve`, and `SEED=8104 bench/upgrade OLD/coref DIR cluster`, at `4f3b152`.
@@ -106,7 +120,7 @@ slices into 4 nodes while killing a client during its upload, and then the distr
 ## What is left
 
 - **Ids that the export does not know** can be given out again: those made after it, and the retired ones of the first version's exports, which have no redirects. A new id is one of 2^34, so
-  by arithmetic 3,691 unknown ids and 250,000 new entities give 0.05 such cases, and more among namesakes. Keeping a range of ids for each restore would end that, and make each stored id a byte longer. With
+  by arithmetic 3,691 unknown ids and 250,000 new entities give 0.05 such cases, and more among namesakes. Keeping a range of ids for each restore would end that, and make each stored id a byte longer. It would not
+  separate two restores of one export, and every stage that mints would have to know the range, so the [runbook](../docs/runbook.md#restoring) gives the odds and the remedy instead. With
   redirects, none of 3,691 retired ids came back in four more days.
-- A mention that the new model cannot read stops an upgrade. An epoch would put it in quarantine, but that takes it out of its entity.
 - Nothing larger than a million mentions, or than four nodes, was tried.

@@ -40,7 +40,8 @@ public record Damage(long epoch, List<Ledger> ledgers) {
   /**
    * @param shard that of a segment, or else null
    * @param mentions how many wait in a ledger of the log, or else null
-   * @param downNodes the nodes that are down and may still have a copy. With none, it is lost
+   * @param downNodes the nodes that may still have a copy: they are down, or their disk fails the
+   *     read. With none, it is lost
    */
   public record Ledger(long id, Kind kind, Integer shard, Long mentions, List<String> downNodes) {}
 
@@ -115,7 +116,7 @@ public record Damage(long epoch, List<Ledger> ledgers) {
     return awaitedNodes().isEmpty()
         ? what + "Put a disk with them back, or run `coref salvage` to go on without them."
         : what
-            + "Start the nodes %s. If they are gone for good, run `coref salvage --nodes-are-gone`."
+            + "Start the nodes %s, or mend their disks. If they are gone for good, run `coref salvage --nodes-are-gone`."
                 .formatted(awaitedNodes());
   }
 

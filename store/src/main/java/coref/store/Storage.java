@@ -9,7 +9,7 @@ public interface Storage extends AutoCloseable {
   /**
    * A blob, or a stream of the log, of which some part has no copy that can be read.
    *
-   * @param downNodes the nodes that are down, and may have one
+   * @param downNodes the nodes that may have one: they are down, or their disk fails the read
    */
   record Unreadable(long id, boolean isStream, List<String> downNodes) {}
 

@@ -44,6 +44,12 @@ public final class UnreadableLedgers {
   /** The entries from {@code first} up to, but not including, {@code end}. */
   private record Range(long first, long end) {}
 
+  /**
+   * An intact copy of an entry, or else the nodes that may have one. A node whose disk fails the
+   * read counts as down: the error may pass, and only the operator can say that it will not.
+   */
+  private record Lookup(Optional<byte[]> stored, List<String> downNodes) {}
+
   private final Ledgers ledgers;
 
   /** The unreadable ledgers, when their bookies' other ledgers were last tried. */
@@ -112,12 +118,12 @@ public final class UnreadableLedgers {
     Set<BookieId> up = new LedgerCensus(ledgers).bookiesUp();
     for (LedgerMetadata ledger : new LedgerCensus(ledgers).describe(List.of(id))) {
       for (long entry = first; entry < end; entry++) {
-        Optional<byte[]> stored = read(ledger, entry, up);
-        if (stored.isPresent()) {
-          consumer.accept(RawEntries.payloadOf(stored.get()));
+        Lookup lookup = read(ledger, entry, up);
+        if (lookup.stored.isPresent()) {
+          consumer.accept(RawEntries.payloadOf(lookup.stored.get()));
           continue;
         }
-        List<String> down = downNodes(ledger.getEnsembleAt(entry), up).toList();
+        List<String> down = lookup.downNodes;
         if (!goneNodes.containsAll(down)) {
           report(ledgers.zooKeeper(), id, entry);
           throw new IOException(
@@ -128,31 +134,33 @@ public final class UnreadableLedgers {
     }
   }
 
-  private static Stream<String> downNodes(List<BookieId> holders, Set<BookieId> up) {
-    return holders.stream()
-        .filter(it -> !up.contains(it))
-        .map(it -> LedgerCensus.nodeOf(it).toString());
-  }
-
-  private Optional<byte[]> read(LedgerMetadata ledger, long entry, Set<BookieId> up)
-      throws IOException {
+  private Lookup read(LedgerMetadata ledger, long entry, Set<BookieId> up) throws IOException {
     RawEntries entries = new RawEntries(ledgers.client(), ledger);
+    List<String> down = new ArrayList<>();
     IOException silence = null;
     for (BookieId bookie : ledger.getEnsembleAt(entry)) {
+      String node = LedgerCensus.nodeOf(bookie).toString();
+      if (!up.contains(bookie)) {
+        down.add(node);
+        continue;
+      }
       try {
-        Optional<byte[]> stored =
-            up.contains(bookie) ? Ledgers.await(entries.read(bookie, entry)) : Optional.empty();
+        Optional<byte[]> stored = Ledgers.await(entries.read(bookie, entry));
         if (stored.isPresent()) {
-          return stored;
+          return new Lookup(stored, List.of());
         }
       } catch (IOException e) {
-        silence = new IOException("The bookie %s does not answer".formatted(bookie), e);
+        if (RawEntries.isDiskError(e)) {
+          down.add(node);
+        } else {
+          silence = new IOException("The bookie %s does not answer".formatted(bookie), e);
+        }
       }
     }
     if (silence != null) {
       throw silence;
     }
-    return Optional.empty();
+    return new Lookup(Optional.empty(), down);
   }
 
   /** One round of checks. */
@@ -225,10 +233,10 @@ public final class UnreadableLedgers {
       Range range = rangeOf(ledger);
       long first = Math.max(from, range.first);
       for (long entry = first; entry < Math.min(first + entries, range.end); entry++) {
-        if (read(ledger, entry, up).isEmpty()) {
-          List<BookieId> holders = ledger.getEnsembleAt(entry);
-          failing.addAll(holders);
-          Stream<String> down = downNodes(holders, up);
+        Lookup lookup = read(ledger, entry, up);
+        if (lookup.stored.isEmpty()) {
+          failing.addAll(ledger.getEnsembleAt(entry));
+          Stream<String> down = lookup.downNodes.stream();
           List<String> earlier = found.containsKey(id) ? found.get(id).downNodes() : List.of();
           found.put(
               id,

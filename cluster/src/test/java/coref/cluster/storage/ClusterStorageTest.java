@@ -215,6 +215,27 @@ class ClusterStorageTest extends StorageContract {
   }
 
   @Test
+  void aBookieWhoseDiskFailsAReadMayStillHaveItsCopy() throws Exception {
+    ClusterStorage storage = rig.storage(1);
+    Path original = Files.write(dir.resolve("text"), "one copy is left".getBytes(US_ASCII));
+    long blob = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    for (NodeConfig node : rig.cluster.nodes()) {
+      Files.delete(BlobFiles.folder(node).resolve(Long.toString(blob)));
+    }
+    // Reading a directory is an I/O error, even for root.
+    Files.createDirectory(BlobFiles.folder(rig.node(2)).resolve(Long.toString(blob)));
+
+    assertThatThrownBy(() -> storage.blobs().fetch(blob, dir.resolve("fetched")))
+        .isInstanceOf(IOException.class);
+    List<String> failing = List.of(rig.node(2).address().toString());
+    Callable<List<Unreadable>> find =
+        () -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY);
+    Rig.await("the report", () -> !find.call().isEmpty());
+    assertThat(Rig.retry(find)).containsExactly(new Unreadable(blob, false, failing));
+    storage.blobs().delete(blob);
+  }
+
+  @Test
   void bookKeeperPlacesASegmentOnTheServersOfItsShard() throws Exception {
     List<Address> servers = List.of(rig.node(2).address(), rig.node(0).address());
     try (Ledgers ledgers = Rig.retry(() -> Ledgers.connect(rig.node(0)))) {

@@ -10,7 +10,6 @@ import coref.cluster.node.NodeConfig;
 import coref.store.DiskReserve;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 
 /**
  * A bookie's blobs, each a plain file named by its id, which the node's other processes read in
@@ -103,11 +103,15 @@ public final class BlobFiles {
     return length == ENTRY_BYTES ? stub : stub.writeInt(length);
   }
 
-  /** The whole entry. Whoever reads it checks its digest. */
+  /**
+   * The whole entry. Whoever reads it checks its digest.
+   *
+   * @throws NoEntryException if it is certainly gone. Any other failure may pass
+   */
   ByteBuf join(ByteBuf stub) throws IOException {
     int length = hasPayload(stub) ? stub.getInt(stub.writerIndex() - Integer.BYTES) : ENTRY_BYTES;
     if (length < 0 || length > ENTRY_BYTES) {
-      throw new IOException("An entry of blob %d is damaged".formatted(ledgerOf(stub)));
+      throw gone("is damaged", stub);
     }
     ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + length);
     entry.put(stub.nioBuffer(stub.readerIndex(), HEADER_BYTES));
@@ -115,11 +119,18 @@ public final class BlobFiles {
       file.position(numberOf(stub) * ENTRY_BYTES);
       while (entry.hasRemaining()) {
         if (file.read(entry) < 0) {
-          throw new EOFException("Blob %d was cut short".formatted(ledgerOf(stub)));
+          throw gone("was cut short", stub);
         }
       }
+    } catch (NoSuchFileException e) {
+      throw gone("has no file", stub);
     }
     return Unpooled.wrappedBuffer(entry.array());
+  }
+
+  private static NoEntryException gone(String how, ByteBuf stub) {
+    String message = "Blob %d %s".formatted(ledgerOf(stub), how);
+    return new NoEntryException(message, ledgerOf(stub), numberOf(stub));
   }
 
   /** Makes durable all that was written before the call. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Optional;
@@ -24,9 +25,9 @@ import org.apache.bookkeeper.proto.checksum.DigestManager;
  * down.
  */
 public final class RawEntries {
-  /** The answers of a bookie that is running and has no readable copy. */
+  /** The answers of a bookie that is running and has no copy. */
   private static final Set<Integer> LACKING =
-      Set.of(Code.NoSuchEntryException, Code.NoSuchLedgerExistsException, Code.ReadException);
+      Set.of(Code.NoSuchEntryException, Code.NoSuchLedgerExistsException);
 
   private final BookKeeper client;
   private final LedgerMetadata ledger;
@@ -67,7 +68,12 @@ public final class RawEntries {
     }
   }
 
-  /** Empty if the bookie answers that it has no intact copy. Fails if it does not answer. */
+  /** Whether a failure of {@link #read} is the bookie's answer that its disk gave an error. */
+  public static boolean isDiskError(IOException failure) {
+    return failure.getCause() instanceof BKException cause && cause.getCode() == Code.ReadException;
+  }
+
+  /** Empty if the bookie answers that it has no intact copy. Fails if it cannot tell. */
   public CompletableFuture<Optional<byte[]>> read(BookieId bookie, long entry) {
     CompletableFuture<Optional<byte[]>> result = new CompletableFuture<>();
     client
