@@ -50,7 +50,8 @@ import java.util.function.Function;
 
 /** Measures the directory alone, on real segments, with the planted truth as the assignment. */
 public final class DirectoryTrial {
-  private static final int SHARDS = 32;
+  private static final int SHARDS = Integer.getInteger("shards", 32);
+  private static final int DAYS = 10;
   private static final int EPOCH_MENTIONS = 250_000;
   private static final int QUERIES = 20_000;
 
@@ -61,6 +62,7 @@ public final class DirectoryTrial {
   private final Site site;
   private final PoolWorkers pool;
   private final List<ShardView> views = new ArrayList<>();
+  private final Tally totals = new Tally();
   private Manifest manifest = Manifest.empty(SHARDS, 0);
 
   private DirectoryTrial(Corpus corpus, Path folder) throws IOException {
@@ -77,10 +79,12 @@ public final class DirectoryTrial {
     for (long from = 0; from < recipe.mentions(); from += EPOCH_MENTIONS) {
       trial.epoch(0, from, Math.min(recipe.mentions(), from + EPOCH_MENTIONS));
     }
-    for (int day = 1; day <= 3; day++) {
+    trial.summarize("the base");
+    for (int day = 1; day <= DAYS; day++) {
       trial.epoch(day, 0, recipe.dayMentions());
     }
-    trial.disk(recipe.mentions() + 3 * recipe.dayMentions());
+    trial.summarize("the days");
+    trial.disk(recipe.mentions() + DAYS * recipe.dayMentions());
     trial.queries();
     System.exit(0);
   }
@@ -96,18 +100,19 @@ public final class DirectoryTrial {
       Pipeline pipeline = new Pipeline(workers);
       Directory.update(pipeline, Resolution.EMPTY, 1, Pass.ONLY);
       pipeline.flush();
-      System.out.printf("day %d: %.1f us of CPU a mention;", day, (cpuNanos() - start) / 1e3 / (to - from));
-      for (EpochReport.StageReport stage : workers.reports().subList(1, 4)) {
-        System.out.printf(" %s %d ms (slowest %d), sent %d B;", stage.name(), stage.taskMillis(), stage.slowestMillis(), stage.bytesSent() / (to - from));
-      }
-      if (day == 3) {
+      totals.add("stages", cpuNanos() - start);
+      workers.reports().forEach(stage -> totals.add("mail", stage.bytesSent()));
+      if (day == DAYS) {
         weighDelta(workers, to - from);
       }
+      // So that only the directory is written.
+      workers.run((shard, mail, tally) -> List.of(Tables.MENTIONS, Tables.of(0).assignments()).forEach(shard::clear));
       long epoch = manifest.epoch() + 1;
       start = cpuNanos();
       Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
-      System.out.printf(" writing all tables: %.1f us, a delta of %d B and merges of %d B%n", (cpuNanos() - start) / 1e3 / (to - from),
-          written.get(WriteSegments.DELTA_BYTES) / (to - from), written.get(WriteSegments.COMPACTED_BYTES) / (to - from));
+      totals.add("writing", cpuNanos() - start);
+      totals.add("written", written.get(WriteSegments.DELTA_BYTES) + written.get(WriteSegments.COMPACTED_BYTES));
+      totals.add("mentions", to - from);
       var stacks = WriteSegments.stacks(written);
       manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
     }
@@ -116,6 +121,13 @@ public final class DirectoryTrial {
     for (int shard = 0; shard < SHARDS; shard++) {
       views.add(site.segments().open(manifest, shard));
     }
+  }
+
+  private void summarize(String label) {
+    double mentions = totals.get("mentions");
+    System.out.printf("%s, for each mention: %.1f us of CPU in the stages and %.1f in writing; %.0f B of mail; %.0f B written%n", label,
+        totals.get("stages") / 1e3 / mentions, totals.get("writing") / 1e3 / mentions, totals.get("mail") / mentions, totals.get("written") / mentions);
+    Map.copyOf(totals.sums()).forEach((name, sum) -> totals.add(name, -sum));
   }
 
   /** The rows that differ from the snapshot's. */
@@ -130,6 +142,7 @@ public final class DirectoryTrial {
       }));
       System.out.printf(" %s %.2f rows, %d B;", table.name(), (double) sums.get("rows") / mentions, sums.get("bytes") / mentions);
     }
+    System.out.println();
   }
 
   private List<Table> tables() {
@@ -163,6 +176,8 @@ public final class DirectoryTrial {
 
   /** Copies each table into segments of its own, to weigh it. */
   private void disk(long mentions) {
+    long stored = manifest.segments().stream().flatMap(List::stream).map(segment -> Map.entry(segment.blob(), segment.bytes())).distinct().mapToLong(Map.Entry::getValue).sum();
+    System.out.printf("as it lies: %.1f bytes a mention; compacted:%n", (double) stored / mentions);
     for (Table table : tables()) {
       try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0), 0)) {
         long rows = workers.run((shard, mail, tally) -> views.get(shard.index()).scan(table, (key, row) -> {
@@ -184,6 +199,7 @@ public final class DirectoryTrial {
     }
     search("warm-up", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
     search("name", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10));
+    search("name and similar ones", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10, true));
     search("name with a typo", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
     search("name and attributes", sample.subList(0, 2000), m -> new NameQuery(m.name(), m.type(), m.attrs(), 10));
     List<Planted> withCity = sample.stream().filter(planted -> planted.mention().attrs().containsKey("city")).limit(2000).toList();

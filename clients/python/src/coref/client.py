@@ -51,11 +51,20 @@ class Client:
         return parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if epoch is None else epoch}"))
 
     def search(
-        self, name: str, *, type: Type | None = None, attrs: Mapping[str, str] = {}, limit: int = 10
+        self,
+        name: str,
+        *,
+        type: Type | None = None,
+        attrs: Mapping[str, str] = {},
+        limit: int = 10,
+        similar: bool = True,
     ) -> list[Entity]:
-        """The distinct people or companies of this name, the best first."""
+        """The distinct people or companies of this name, the best first.
+
+        With `similar=False`, similar names are tried only if nobody has the very name, which is quicker.
+        """
         conditions = {f"attr.{key}": value for key, value in attrs.items()}
-        answer = self._get("/v1/search", name=name, type=type, limit=limit, **conditions)
+        answer = self._get("/v1/search", name=name, type=type, limit=limit, similar=str(similar).lower(), **conditions)
         return [parse(Entity, {"epoch": answer["epoch"], **hit}) for hit in answer["entities"]]
 
     def mention(self, id: str) -> Resolved:

@@ -16,7 +16,7 @@ const SAME_NAME = 96;
 export async function search(parameters) {
   if (!parameters.name?.trim()) return welcome();
   const limit = Number(parameters.limit) || FIRST_HITS;
-  const { epoch, entities } = await get("search", { ...parameters, limit });
+  const { epoch, entities } = await get("search", { ...parameters, limit, similar: true });
   const types = [
     ["", "All"],
     ["person", "People"],

@@ -32,7 +32,7 @@ record Findings(NameQuery query, long epoch, List<JsonNode> entities) {
 
   private static String path(NameQuery query) {
     StringBuilder path = new StringBuilder("/v1/search?name=" + encode(query.name()));
-    path.append("&limit=").append(query.limit());
+    path.append("&limit=").append(query.limit()).append("&similar=").append(query.similar());
     if (query.type() != null) {
       path.append("&type=").append(query.type().label());
     }

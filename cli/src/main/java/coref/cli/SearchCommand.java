@@ -54,7 +54,11 @@ final class SearchCommand implements Callable<Integer> {
     Ranges.check("--filings", filings, 1, Integer.MAX_VALUE);
     NameQuery query =
         new NameQuery(
-            String.join(" ", words), type == null ? null : MentionJson.type(type), attrs, limit);
+            String.join(" ", words),
+            type == null ? null : MentionJson.type(type),
+            attrs,
+            limit,
+            /* similar= */ true);
     Findings findings = Findings.of(service.client(PATIENCE), query, filings);
     if (json) {
       findings.entities().forEach(spec.commandLine().getOut()::println);

@@ -103,6 +103,12 @@ public final class ByteReader {
     return (buffer[at] & 0xFF) | (buffer[at + 1] & 0xFF) << 8;
   }
 
+  /** What {@link ByteWriter#fixed} wrote in three bytes. */
+  public int fixed24() {
+    int at = take(3);
+    return (buffer[at] & 0xFF) | (buffer[at + 1] & 0xFF) << 8 | (buffer[at + 2] & 0xFF) << 16;
+  }
+
   public int fixed32() {
     return (int) ByteWriter.INT.get(buffer, take(4));
   }

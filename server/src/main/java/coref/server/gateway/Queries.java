@@ -166,7 +166,8 @@ final class Queries {
         request.parameter("name"),
         type == null ? null : MentionJson.type(type),
         attrs,
-        request.limit(HITS, NameQuery.MAX_LIMIT));
+        request.limit(HITS, NameQuery.MAX_LIMIT),
+        request.flag("similar"));
   }
 
   private static void writeResolved(Resolved resolved, JsonGenerator json) throws IOException {

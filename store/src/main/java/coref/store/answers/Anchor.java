@@ -8,19 +8,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * A word under which names are filed in the {@link NameIndex}. It chooses the shard, so a search
- * asks one shard for each of its words.
+ * A word under which names are filed in the {@link Lexicon}. It chooses the shard, so a search for
+ * similar names asks one shard for each of its words. One of them has no typo.
  *
- * <p>A typo harms one end of one word. So under an anchor a name has a <i>place</i> for the first
- * three letters of a partner, which is another of its words, and one for the last three: four in
- * all for "maria okafor", of which a query with a typo anywhere still knows one. A name of one word
- * is also anchored at each of its ends, and its partners are its initials.
+ * <p>Under an anchor a name's <i>place</i> is the first three letters of a partner, which is
+ * another of its words. A name of one word is also anchored at each of its ends, of which a typo
+ * harms only one, and its partners are its initials.
  *
- * <p>A key is, from the top: 27 bits of the anchor; the place, which is 1 bit for the end and 15
- * for the letters; and 20 bits of the name, with its type. So keys that agree in two letters are
- * one {@linkplain Table#GROUP_BITS group}.
+ * <p>A key is, from the top: 28 bits of the anchor; 15 for the place; and 20 bits of the name, with
+ * its type. So keys that agree in two letters are one {@linkplain Table#GROUP_BITS group}. Of two
+ * names with the same key, the later one replaces the other.
  *
  * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
  * large cluster can hold. There an anchor has several parts, and a search asks them all.
@@ -34,21 +34,34 @@ record Anchor(String text, int part) {
   private static final int LETTER_BITS = 5;
   private static final int LETTERS = 3;
   private static final int NAME_BITS = Table.GROUP_BITS - LETTER_BITS;
-  private static final int END_BIT = LETTERS * LETTER_BITS;
+  private static final int LAST_LETTER = (1 << LETTER_BITS) - 1;
+  private static final int LAST_PLACE = (1 << (LETTERS * LETTER_BITS)) - 1;
   private static final long NAME = (1L << NAME_BITS) - 1;
-  private static final long PLACES = ((2L << END_BIT) - 1) << NAME_BITS;
+  private static final long PLACES = (long) LAST_PLACE << NAME_BITS;
   private static final int FILED_WORDS = 8;
   private static final int SOUGHT_WORDS = 5;
 
   /**
    * The places from {@code first} to {@code last}.
    *
-   * @param like a word like which the names sought have one, or "" for all names
-   * @param close whether names with no typo and no initial for a word are found here
+   * @param like the names sought have a word like one of these, unless there is none
    */
-  record Range(int first, int last, String like, boolean close) {}
+  record Range(int first, int last, List<String> like) {
+    static Range everywhere(List<String> like) {
+      return new Range(0, LAST_PLACE, like);
+    }
 
-  /** Where a name is filed, whatever the order of its words. The first is likely the rarest. */
+    boolean accepts(String rest) {
+      for (String word : like) {
+        if (SearchWords.hasWordLike(rest, word)) {
+          return true;
+        }
+      }
+      return like.isEmpty();
+    }
+  }
+
+  /** Where a name is filed, whatever the order of its words. */
   static List<Anchor> of(SearchName name, Sharding sharding) {
     List<String> words = longest(name, FILED_WORDS);
     int part = partOf(name, sharding);
@@ -111,51 +124,14 @@ record Anchor(String text, int part) {
     return text.indexOf('…') < 0;
   }
 
-  /** The first key of a place. */
-  long key(int place) {
+  /** The key of a name in a place, by its {@link SearchName#key}. */
+  long key(int place, long name) {
     return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME))
-        | (long) place << NAME_BITS;
+        | (long) place << NAME_BITS
+        | (name & NAME);
   }
 
-  long lastKey(int place) {
-    return key(place) | NAME;
-  }
-
-  /** The key of the same name, under the same anchor, in another place. */
-  static long move(long key, int place) {
-    return (key & ~PLACES) | (long) place << NAME_BITS;
-  }
-
-  static int placeOf(long key) {
-    return (int) ((key & PLACES) >>> NAME_BITS);
-  }
-
-  /** The key of the entry that lists the name's entities. The order of words does not matter. */
-  long home(SearchName name, Mention.Type type) {
-    List<String> words = longest(name, FILED_WORDS);
-    String partner =
-        words.size() == 1
-            ? name.leastInitial()
-            : words.get((words.indexOf(text) + 1) % words.size());
-    return key(byHead(partner)) | (name.key(type) & NAME);
-  }
-
-  /** The first anchor of a name that is filed under this one. */
-  Anchor first(SearchName name) {
-    return new Anchor(name.majorWords().get(0), part);
-  }
-
-  /** The id that the name's {@link NamesakeList} have here, if it needs any. */
-  long list(SearchName name, Mention.Type type) {
-    return NamesakeList.id(home(name, type), rest(name));
-  }
-
-  /** Whether the order of a name's words makes a difference to its {@link #places}. */
-  static boolean heedsOrder(SearchName name) {
-    return name.words().size() > 2 && name.majorWords().size() != 2;
-  }
-
-  /** The places of a name that is spelt in this order, among which its home may be. */
+  /** The places of a name that is spelt in this order. */
   int[] places(SearchName name) {
     if (name.majorWords().size() == 1) {
       return new int[] {byHead(name.initial())};
@@ -164,65 +140,77 @@ record Anchor(String text, int part) {
     String last = name.outerWord(false);
     if (text.equals(first) || text.equals(last)) {
       String partner = text.equals(first) ? last : first;
-      return new int[] {byHead(partner), byTail(partner)};
+      return new int[] {byHead(partner)};
     }
     // The word that people leave out may be the first or the last.
     return new int[] {byHead(first), byHead(last)};
   }
 
-  /** Where the names that are like this one lie. */
-  Set<Range> rangesLike(SearchName name) {
+  /** The words of a query that are sought under this anchor. */
+  List<String> partners(SearchName name) {
     List<String> words = new ArrayList<>(longest(name, SOUGHT_WORDS));
+    words.remove(text);
+    return isWord() ? words : List.of();
+  }
+
+  /** Where the names that are like this one lie, unless a partner begins with a typo. */
+  Set<Range> rangesLike(SearchName name) {
     Set<Range> ranges = new LinkedHashSet<>();
-    if (words.size() > 1) {
-      words.remove(text);
-      words.forEach(partner -> addRanges(partner, ranges));
-    } else if (text.equals(words.get(0))) {
-      ranges.add(range(byHead(name.initial()), name.initial().length(), "", true));
-      if (!name.initial().isEmpty()) {
-        ranges.add(range(byHead(""), LETTERS, "", true));
+    List<String> partners = partners(name);
+    for (String partner : partners) {
+      ranges.add(range(byHead(partner), LETTERS, List.of(partner)));
+      ranges.add(range(byHead(partner.substring(0, 1)), LETTERS, List.of()));
+      if (SearchName.isMistypedMinor(partner)) {
+        ranges.add(range(byHead(""), LETTERS, List.of()));
       }
-    } else {
-      ranges.add(range(byHead(name.initial()), LETTERS, words.get(0), false));
+    }
+    if (!isWord()) {
+      ranges.add(range(byHead(name.initial()), LETTERS, longest(name, 1)));
+    } else if (partners.isEmpty()) {
+      ranges.add(range(byHead(name.initial()), name.initial().length(), List.of()));
+      ranges.add(range(byHead(""), LETTERS, List.of()));
     }
     return ranges;
   }
 
-  /** The head and the tail leave a letter between them, so that no typo touches both. */
-  private static void addRanges(String partner, Set<Range> ranges) {
-    int head = headOf(partner.length());
-    int tail = Math.max(1, Math.min(LETTERS, partner.length() - 1 - head));
-    ranges.add(range(byHead(partner), head, partner, true));
-    ranges.add(range(byTail(partner), tail, partner, false));
-    ranges.add(
-        range(byHead(partner.substring(0, Math.min(1, partner.length()))), LETTERS, "", false));
-    if (SearchName.isMistypedMinor(partner)) {
-      ranges.add(range(byHead(""), LETTERS, "", false));
+  /**
+   * The places of the words that differ from this one by a typo in their first three letters: about
+   * 125. Trying them all is slower than a second entry by a word's last letters would be, but
+   * searches are few, and every new mention would pay for that entry.
+   */
+  static List<Range> rangesOfTypos(String word) {
+    int a = letter(word, 0);
+    int b = letter(word, 1);
+    int c = letter(word, 2);
+    int d = letter(word, 3);
+    Set<Integer> places =
+        new TreeSet<>(List.of(place(b, a, c), place(a, c, b), place(b, c, d), place(a, c, d)));
+    places.add(place(a, b, d));
+    for (int x = 1; x <= LAST_LETTER; x++) {
+      places.addAll(List.of(place(x, b, c), place(a, x, c), place(x, a, b), place(a, x, b)));
     }
+    List<Range> ranges = new ArrayList<>(List.of(range(byHead(word), 2, List.of(word))));
+    places.forEach(place -> ranges.add(range(place, LETTERS, List.of(word))));
+    return ranges;
   }
 
   /** The places that agree with this one in so many letters. */
-  private static Range range(int place, int letters, String like, boolean close) {
+  private static Range range(int place, int letters, List<String> like) {
     int free = (1 << ((LETTERS - letters) * LETTER_BITS)) - 1;
-    return new Range(place & ~free, place | free, like, close);
+    return new Range(place & ~free, place | free, like);
   }
 
   private static int byHead(String word) {
-    return letters(word, 0, 1);
+    return place(letter(word, 0), letter(word, 1), letter(word, 2));
   }
 
-  private static int byTail(String word) {
-    return 1 << END_BIT | letters(word, word.length() - 1, -1);
+  private static int place(int first, int second, int third) {
+    return (first << LETTER_BITS | second) << LETTER_BITS | third;
   }
 
   /** Past the end of a word, a letter is 0. */
-  private static int letters(String word, int from, int step) {
-    int letters = 0;
-    for (int i = 0; i < LETTERS; i++) {
-      int letter = i < word.length() ? word.charAt(from + i * step) % 31 + 1 : 0;
-      letters = letters << LETTER_BITS | letter;
-    }
-    return letters;
+  private static int letter(String word, int index) {
+    return index < word.length() ? word.charAt(index) % LAST_LETTER + 1 : 0;
   }
 
   /** What entries keep of a name: its words but this one, sorted. */

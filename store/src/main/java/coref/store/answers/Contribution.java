@@ -1,85 +1,92 @@
 package coref.store.answers;
 
+import coref.inference.stage.MemoryBudget;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * What mentions add to an entity's profile by joining it, less what others take away by leaving.
- * Its size follows their distinct spellings and values, not their number.
+ * What mentions with one spelling add to an entity by joining it, less what others take away by
+ * leaving.
+ *
+ * @param counts one for each term, or null if each is {@code mentions}
  */
 record Contribution(
-    Object2IntMap<Spelling> spellings, Long2IntMap terms, List<Highlight> highlights) {
-  /** A longer name is shown and found by its beginning. */
-  static final int MAX_SPELLING = 300;
-
-  private static final int SPELLING_BYTES = 256;
-  private static final int TERM_BYTES = 24;
-
-  Contribution() {
-    this(new Object2IntLinkedOpenHashMap<>(1), new Long2IntOpenHashMap(12), new ArrayList<>());
+    Spelling spelling, int mentions, long[] terms, int[] counts, List<Highlight> highlights) {
+  static Contribution joining(Mention mention) {
+    return new Contribution(
+        Spelling.of(mention),
+        1,
+        Terms.indexed(mention.attrs()),
+        null,
+        Highlight.of(mention.attrs()));
   }
 
-  /** The amount is 1 for a mention that joins, and -1 for one that leaves. */
-  Contribution add(Mention mention, int amount) {
-    spellings.mergeInt(new Spelling(mention.type(), shorten(mention.name())), amount, Integer::sum);
-    for (long term : Terms.indexed(mention.attrs())) {
-      terms.mergeInt(term, amount, Integer::sum);
-    }
-    if (amount > 0) {
-      Highlight.of(mention.attrs()).forEach(highlight -> highlight.compete(highlights, terms::get));
-    }
-    return this;
+  static Contribution leaving(Mention mention) {
+    return new Contribution(
+        Spelling.of(mention), -1, Terms.indexed(mention.attrs()), null, List.of());
   }
 
-  /** An estimate. */
-  long heapBytes() {
-    return (long) SPELLING_BYTES * spellings.size() + (long) TERM_BYTES * terms.size();
-  }
-
-  static String shorten(String name) {
-    if (name.length() <= MAX_SPELLING) {
-      return name;
-    }
-    boolean insidePair = Character.isLowSurrogate(name.charAt(MAX_SPELLING));
-    return name.substring(0, insidePair ? MAX_SPELLING - 1 : MAX_SPELLING);
+  int count(int index) {
+    return counts == null ? mentions : counts[index];
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(spellings.size());
-    spellings.forEach(
-        (spelling, amount) ->
-            out.signed((long) amount << 1 | TypeBit.of(spelling.type())).string(spelling.text()));
-    long[] sorted = terms.keySet().toLongArray();
-    Arrays.sort(sorted);
-    out.varint(sorted.length);
-    long before = 0;
-    for (long term : sorted) {
-      out.varint(term - before).signed(terms.get(term));
-      before = term;
+    out.signed((long) mentions << 2 | (counts == null ? 0 : 2) | TypeBit.of(spelling.type()));
+    out.string(spelling.text()).varint(terms.length);
+    for (long term : terms) {
+      out.fixed(term, Terms.BYTES);
+    }
+    for (int i = 0; counts != null && i < counts.length; i++) {
+      out.signed(counts[i]);
     }
     Highlight.write(highlights, out);
   }
 
   static Contribution readFrom(ByteReader in) {
-    Contribution read = new Contribution();
-    for (int left = in.count(); left > 0; left--) {
-      long amount = in.signed();
-      read.spellings.put(new Spelling(TypeBit.in(amount), in.string()), (int) (amount >> 1));
+    long header = in.signed();
+    Spelling spelling = new Spelling(TypeBit.in(header), in.string());
+    long[] terms = new long[in.items()];
+    in.fixeds(terms, Terms.BYTES);
+    int[] counts = (header & 2) == 0 ? null : new int[terms.length];
+    for (int i = 0; counts != null && i < counts.length; i++) {
+      counts[i] = (int) in.signed();
     }
-    long term = 0;
-    for (int left = in.count(); left > 0; left--) {
-      term += in.varint();
-      read.terms.put(term, (int) in.signed());
+    return new Contribution(spelling, (int) (header >> 2), terms, counts, Highlight.read(in));
+  }
+
+  /** Adds up contributions, in memory that follows their distinct values and not their number. */
+  static final class Sum {
+    private static final int HEAP_BYTES = 768;
+    private static final int HEAP_BYTES_PER_TERM = 40;
+
+    private final MemoryBudget budget;
+    private final Long2IntMap counts = new Long2IntLinkedOpenHashMap();
+    private final List<Highlight> highlights = new ArrayList<>();
+    private int mentions;
+
+    Sum(MemoryBudget budget) {
+      this.budget = budget;
+      budget.reserve(HEAP_BYTES);
     }
-    read.highlights.addAll(Highlight.read(in));
-    return read;
+
+    void add(Contribution more) {
+      int before = counts.size();
+      mentions += more.mentions;
+      for (int i = 0; i < more.terms.length; i++) {
+        counts.mergeInt(more.terms[i], more.count(i), Integer::sum);
+      }
+      more.highlights.forEach(highlight -> highlight.compete(highlights, counts::get));
+      budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() - before));
+    }
+
+    Contribution total(Spelling spelling) {
+      long[] terms = counts.keySet().toLongArray();
+      return new Contribution(spelling, mentions, terms, counts.values().toIntArray(), highlights);
+    }
   }
 }

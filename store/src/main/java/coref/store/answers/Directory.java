@@ -7,9 +7,9 @@ import coref.model.Mention;
 import coref.store.Format;
 
 /**
- * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile} and
- * {@link Card}, the {@link NameIndex}, and each common name's {@link NamesakeList}. A change is
- * applied without reading any other mention of its entity, or any other entity of its name.
+ * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile}, each
+ * name's {@link NamesakeList}, and the {@link Lexicon}. All three are updated from the changed
+ * mentions alone and not from each other, so the update takes one exchange.
  */
 public final class Directory {
   private Directory() {}
@@ -22,20 +22,19 @@ public final class Directory {
     if (pass == Pass.EARLIER || pass == Pass.LAST) {
       workers.defer(new Origins.NoteOrigins());
     }
-    if (workers.run(new Report(resolution)).get(Report.CHANGED) > 0) {
-      workers.run(new Describe(epoch, pass));
-      workers.defer(new Index());
-    }
     if (pass == Pass.LAST) {
-      workers.run(new Origins.Trace(resolution));
+      workers.defer(new Origins.Trace(resolution));
+    }
+    workers.run(new Report(resolution, pass));
+    workers.defer(new Index(epoch, pass));
+    if (pass == Pass.LAST) {
       workers.defer(new Origins.Chronicle(epoch));
     }
   }
 
   /** Reads the mention as {@link #update} would, to find out whether that throws. */
   public static void read(Mention mention) {
-    var unused = new Contribution().add(mention, 1);
-    var unusedWords = SearchName.of(Contribution.shorten(mention.name()));
+    var unused = SearchName.of(Contribution.joining(mention).spelling().text());
   }
 
   /** Copies the {@link History} out of the directory's files, where {@link Format#FIRST} has it. */

@@ -3,10 +3,13 @@ package coref.store.answers;
 import coref.inference.rows.Lookup;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.store.answers.NamesakeList.Stretch;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A stretch of the entities on a long list that may have all of the terms. */
+/** The largest entities of a name or, with terms, a stretch of those that may have them all. */
 record EntitiesNamed(long key, long from, long[] terms, int most)
-    implements ShardQuestion<NamesakeList.Stretch> {
+    implements ShardQuestion<Stretch> {
   @Override
   public Kind kind() {
     return Kind.ENTITIES_NAMED;
@@ -23,14 +26,22 @@ record EntitiesNamed(long key, long from, long[] terms, int most)
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    NamesakeList list = NamesakeList.open(shard.rows(), key);
-    NamesakeList.Stretch stretch = list.read(from, terms, most);
-    Namesake.writeAll(stretch.namesakes(), out);
-    out.varint(stretch.next());
+    NamesakeList list = new NamesakeList(shard.rows(), key);
+    Stretch stretch =
+        terms.length == 0
+            ? new Stretch(list.largest(most), NamesakeList.END, false)
+            : list.candidates(from, terms, most);
+    out.varint(stretch.namesakes().size());
+    stretch.namesakes().forEach(namesake -> namesake.writeTo(out));
+    out.varint(stretch.next()).varint(stretch.indexed() ? 1 : 0);
   }
 
   @Override
-  public NamesakeList.Stretch readAnswer(ByteReader in) {
-    return new NamesakeList.Stretch(Namesake.readAll(in), in.varint());
+  public Stretch readAnswer(ByteReader in) {
+    List<Namesake> namesakes = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      namesakes.add(Namesake.readFrom(in));
+    }
+    return new Stretch(namesakes, in.varint(), in.count() == 1);
   }
 }

@@ -37,14 +37,31 @@ record EntityPage(Asker asker, int limit, Cursor cursor) {
                 throw Cursor.refused();
               }
               return mentionsOf(members)
-                  .thenApply(
-                      mentions -> {
+                  .thenCombine(
+                      withName(entity, asker),
+                      (mentions, named) -> {
                         long end = from + mentions.size();
                         Cursor next =
                             end < entity.size() ? new Cursor(asker.epoch(), id, end) : null;
-                        return Optional.of(new Listing(entity, new Page<>(mentions, next)));
+                        return Optional.of(new Listing(named, new Page<>(mentions, next)));
                       });
             });
+  }
+
+  /**
+   * The entity with a name. Its profile has none once all the mentions with the shown spelling have
+   * left, since it keeps no other as text. Then the first mention's is taken.
+   */
+  static CompletableFuture<Entity> withName(Entity entity, Asker asker) {
+    if (!entity.name().isEmpty()) {
+      return completedFuture(entity);
+    }
+    return asker
+        .ask(new MembersOf(Ids.parse(entity.id()), 0, 1))
+        .thenCompose(new EntityPage(asker, 1, null)::mentionsOf)
+        .thenApply(first -> Spelling.shorten(first.get(0).name()))
+        .thenApply(
+            name -> new Entity(entity.id(), entity.type(), name, entity.size(), entity.attrs()));
   }
 
   private CompletableFuture<List<Mention>> mentionsOf(MembersOf.Answer members) {

@@ -1,248 +1,128 @@
 package coref.store.answers;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import coref.inference.rows.Ids;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Table;
-import coref.model.Hashes;
-import coref.model.Mention;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * What the directory knows of an entity, kept at its home, while one epoch changes it. It counts
- * its mentions' terms and spellings, so a mention can leave at the cost of joining, and no other
- * mention is read.
+ * What the directory knows of an entity, in one short row at its home: what a list of results
+ * shows, and the {@link TermCounts} by which a search is narrowed.
  *
- * <p>It is a {@link Card} and one {@link Multiset}: the terms, and then the spellings, of which
- * those of one name are neighbours.
+ * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as
+ * text. Another one takes over when a mention brings it and it then has the higher count.
  */
 final class EntityProfile {
   static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
 
-  private static final int FEW_SPELLINGS = 64;
-  private static final long SPELLINGS = Terms.LIMIT;
-  private static final int NAME_BITS = 24;
-  private static final int TEXT_BITS = 23;
-
-  /** One of the entity's names, and what this epoch did to it. */
-  static final class Name {
-    final SearchName words;
-    final Mention.Type type;
-    final boolean wasHeld;
-
-    /** The orders of its words that the name index may not know yet. */
-    final List<SearchName> newOrders = new ArrayList<>(0);
-
-    boolean isHeld = true;
-
-    private Name(SearchName words, Mention.Type type, boolean wasHeld) {
-      this.words = words;
-      this.type = type;
-      this.wasHeld = wasHeld;
-    }
-  }
+  private static final int OVERFLOWED = 2;
 
   private final long entity;
-  private final Multiset multiset;
-  private final Card old;
-  private final List<Highlight> highlights;
-  private final Long2ObjectMap<Name> names = new Long2ObjectLinkedOpenHashMap<>(2);
-  private final LongList usedSpellings = new LongArrayList(2);
-  private final LongList newTerms = new LongArrayList();
+  private final TermCounts terms;
+  private List<Highlight> highlights;
   private long size;
-  private int tier;
-  private boolean anyLeft;
 
+  /** Empty if all the mentions that had it have left, and none has joined since. */
+  private Spelling shown;
+
+  /** Its size is 0 if the id is retired or unknown. */
   EntityProfile(Rows rows, long entity) {
     this.entity = entity;
-    this.multiset = new Multiset(rows, TABLE, entity);
-    this.old = multiset.isEmpty() ? null : Card.of(rows, entity);
-    this.highlights = new ArrayList<>(old == null ? List.of() : old.highlights());
-    this.size = old == null ? 0 : old.size();
-    this.tier = old == null ? 0 : old.tier();
-  }
-
-  static boolean hasAll(Rows rows, long entity, long[] terms) {
-    Multiset multiset = terms.length == 0 ? null : new Multiset(rows, TABLE, entity);
-    for (long term : terms) {
-      if (multiset.count(term) == 0) {
-        return false;
-      }
+    this.terms = new TermCounts(rows, entity);
+    byte[] row = rows.get(TABLE, entity);
+    if (row == null) {
+      highlights = new ArrayList<>();
+      return;
     }
-    return true;
-  }
-
-  /** As the epoch found it, or null. */
-  Card oldCard() {
-    return old;
+    ByteReader in = new ByteReader(row);
+    long header = in.varint();
+    size = header >>> 2;
+    shown = new Spelling(TypeBit.in(header), in.string());
+    highlights = Highlight.read(in);
+    terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
   long size() {
     return size;
   }
 
-  /** As of the last {@link #save}. */
-  int tier() {
-    return tier;
-  }
-
-  boolean hasFewSpellings() {
-    return spellingItems().size() < FEW_SPELLINGS;
-  }
-
-  byte[] digest() {
-    LongList terms = new LongArrayList();
-    multiset.scan(
-        0,
-        (item, count, payload) ->
-            item < SPELLINGS && terms.add(item) && terms.size() <= Digest.MOST_TERMS);
-    return Digest.of(terms);
-  }
-
-  /** The digest of the terms that it has gained, or null without any. */
-  byte[] newTerms() {
-    return newTerms.isEmpty() ? null : Digest.of(newTerms);
-  }
-
-  /** The names of which a spelling has come or gone. */
-  Collection<Name> changedNames() {
-    return names.values();
-  }
-
-  /** Those, and all others that it has. */
-  Collection<Name> allNames() {
-    if (old != null) {
-      multiset.scan(
-          SPELLINGS,
-          (item, count, payload) -> {
-            SearchName words = SearchName.of(new String(payload, UTF_8));
-            Mention.Type type = TypeBit.in(item);
-            names.computeIfAbsent(words.key(type), (long key) -> new Name(words, type, true));
-            return true;
-          });
-    }
-    return names.values();
-  }
-
-  void add(Contribution mentions) {
-    mentions.spellings().forEach(this::add);
-    for (Long2IntMap.Entry term : Long2IntMaps.fastIterable(mentions.terms())) {
-      int amount = term.getIntValue();
-      anyLeft |= amount < 0;
-      if (multiset.add(term.getLongKey(), amount, Multiset.NO_PAYLOAD) == amount && amount > 0) {
-        newTerms.add(term.getLongKey());
+  boolean hasAll(long[] wanted) {
+    for (long term : wanted) {
+      if (terms.count(term) == 0) {
+        return false;
       }
     }
-    mentions.highlights().forEach(highlight -> highlight.compete(highlights, multiset::count));
+    return true;
   }
 
-  private void add(Spelling spelling, int amount) {
-    SearchName words = SearchName.of(spelling.text());
-    long key = words.key(spelling.type());
-    long item = itemOf(spelling, key);
-    long count = multiset.count(item);
-    if (count == 0 || count + amount == 0) {
-      List<List<String>> held = spellingsOf(key);
-      Name name =
-          names.computeIfAbsent(
-              key, (long absent) -> new Name(words, spelling.type(), !held.isEmpty()));
-      name.isHeld = count + amount > 0 || held.size() > (count == 0 ? 0 : 1);
-      if (count == 0
-          && (held.isEmpty() || (Anchor.heedsOrder(words) && !held.contains(words.words())))) {
-        name.newOrders.add(words);
+  /** The name may be empty: see {@link EntityPage#withName}. */
+  Entity describe() {
+    Map<String, String> attrs = new LinkedHashMap<>();
+    highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
+    return new Entity(Ids.format(entity), shown.type(), shown.text(), size, attrs);
+  }
+
+  /** Applies the contributions, and writes the profile. */
+  void update(Shard shard, List<Contribution> contributions) {
+    boolean anyLeft = false;
+    for (Contribution mentions : contributions) {
+      size += mentions.mentions();
+      terms.add(mentions.spelling().term(), mentions.mentions());
+      for (int i = 0; i < mentions.terms().length; i++) {
+        terms.add(mentions.terms()[i], mentions.count(i));
       }
+      anyLeft |= mentions.mentions() < 0 || mentions.counts() != null;
     }
-    size += amount;
-    multiset.add(item, amount, spelling.text().getBytes(UTF_8));
-    usedSpellings.add(item);
-  }
-
-  private static long itemOf(Spelling spelling, long name) {
-    long text = Hashes.of(spelling.text()) << 1 | TypeBit.of(spelling.type());
-    return firstItemOf(name) + (text & ((1L << TEXT_BITS) - 1));
-  }
-
-  private static long firstItemOf(long name) {
-    return SPELLINGS + ((name & ((1L << NAME_BITS) - 1)) << TEXT_BITS);
-  }
-
-  /** The words of a few of the name's spellings: enough to tell whether one is its last. */
-  private List<List<String>> spellingsOf(long name) {
-    List<List<String>> held = new ArrayList<>(0);
-    long first = firstItemOf(name);
-    multiset.scan(
-        first,
-        (item, count, payload) -> {
-          if (item >= first + (1L << TEXT_BITS)) {
-            return false;
-          }
-          SearchName words = SearchName.of(new String(payload, UTF_8));
-          return words.key(TypeBit.in(item)) != name
-              || (held.add(words.words()) && held.size() < 8);
-        });
-    return held;
-  }
-
-  /** Settles what is shown, and writes what changed. Returns the card, or null if it is gone. */
-  Card save(Shard shard) {
-    tier = Namesake.tier(size, tier);
-    multiset.save(shard);
-    if (size == 0) {
-      shard.delete(Card.TABLE, entity);
-      return null;
+    if (size > 0) {
+      chooseShown(contributions, anyLeft);
     }
-    if (anyLeft) {
-      highlights.removeIf(highlight -> multiset.count(highlight.term()) == 0);
+    save(shard);
+  }
+
+  private void chooseShown(List<Contribution> contributions, boolean anyLeft) {
+    if (anyLeft && shown != null) {
+      highlights.removeIf(highlight -> terms.count(highlight.term()) == 0);
+      shown = terms.count(shown.term()) == 0 ? new Spelling(shown.type(), "") : shown;
+    }
+    for (Contribution mentions : contributions) {
+      shown = isBetter(mentions.spelling()) ? mentions.spelling() : shown;
+      mentions.highlights().forEach(highlight -> highlight.compete(highlights, terms::count));
     }
     highlights.sort(Highlight.ORDER);
-    List<Highlight> shown = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
-    Card card = new Card(size, tier, mostUsed(), shown);
-    shard.put(Card.TABLE, entity, card.toRow());
-    return card;
-  }
-
-  private LongList spellingItems() {
-    LongList items = new LongArrayList();
-    multiset.scan(
-        SPELLINGS, (item, count, payload) -> items.add(item) && items.size() < FEW_SPELLINGS);
-    return items;
-  }
-
-  /**
-   * Exact among a few spellings. Among many, only one that was just used can overtake the one that
-   * is shown.
-   */
-  private Spelling mostUsed() {
-    LongList items = spellingItems();
-    if (items.size() == FEW_SPELLINGS) {
-      items.addAll(usedSpellings);
-      if (old != null) {
-        items.add(itemOf(old.name(), SearchName.of(old.name().text()).key(old.name().type())));
-      }
-    }
-    long best = items.getLong(0);
-    for (int i = 1; i < items.size(); i++) {
-      long item = items.getLong(i);
-      long lead = multiset.count(item) - multiset.count(best);
-      if (lead > 0 || (lead == 0 && isFuller(item, best))) {
-        best = item;
-      }
-    }
-    return new Spelling(TypeBit.in(best), new String(multiset.payload(best), UTF_8));
+    highlights = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
   }
 
   /** Between spellings that are used equally often, the longer says more. */
-  private boolean isFuller(long item, long rival) {
-    int lead = multiset.payload(item).length - multiset.payload(rival).length;
-    return lead > 0 || (lead == 0 && item < rival);
+  private boolean isBetter(Spelling rival) {
+    if (shown == null || rival.equals(shown)) {
+      return shown == null;
+    }
+    long count = terms.count(rival.term());
+    long lead = shown.text().isEmpty() ? count : count - terms.count(shown.term());
+    if (lead != 0 || count == 0) {
+      return lead > 0;
+    }
+    int longer = rival.text().length() - shown.text().length();
+    return longer > 0 || (longer == 0 && rival.text().compareTo(shown.text()) > 0);
+  }
+
+  private void save(Shard shard) {
+    ByteWriter row = new ByteWriter(256);
+    if (size > 0) {
+      row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
+      Highlight.write(highlights, row.string(shown.text()));
+    }
+    terms.save(shard, row);
+    if (size > 0) {
+      shard.put(TABLE, entity, row.toBytes());
+    } else {
+      shard.delete(TABLE, entity);
+    }
   }
 }

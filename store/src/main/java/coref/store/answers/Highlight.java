@@ -8,11 +8,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
 /** An attribute that a search result shows, to tell an entity from its namesakes. */
-record Highlight(String key, String value) {
+record Highlight(int rank, String key, String value) {
   /** How many an entity shows. */
   static final int SHOWN = 3;
 
@@ -32,32 +32,37 @@ record Highlight(String key, String value) {
           "identifier",
           "address");
 
+  private static final Map<String, Integer> RANKS =
+      TELLING.stream().collect(Collectors.toMap(key -> key, TELLING::indexOf));
+
   static final Comparator<Highlight> ORDER =
-      Comparator.comparingInt(Highlight::rank).thenComparing(Highlight::key);
+      (a, b) -> a.rank == b.rank ? a.key.compareTo(b.key) : a.rank - b.rank;
+
+  Highlight(String key, String value) {
+    this(RANKS.getOrDefault(key, TELLING.size()), key, value);
+  }
 
   /** The most telling of a mention's attributes, under their canonical keys. */
   static List<Highlight> of(Map<String, String> attrs) {
-    Map<String, String> brief = new TreeMap<>();
+    List<Highlight> best = new ArrayList<>(SHOWN + 1);
     attrs.forEach(
         (key, value) -> {
           if (isBrief(key, value)) {
-            brief.putIfAbsent(AttributeKeys.canonical(key), value);
+            new Highlight(AttributeKeys.canonical(key), value).insertInto(best);
           }
         });
-    List<Highlight> highlights = new ArrayList<>(SHOWN);
-    for (int i = 0; i < TELLING.size() && highlights.size() < SHOWN; i++) {
-      String value = brief.remove(TELLING.get(i));
-      if (value != null) {
-        highlights.add(new Highlight(TELLING.get(i), value));
-      }
+    return best;
+  }
+
+  /** Keeps the list in order and short, with the first value of each key. */
+  private void insertInto(List<Highlight> best) {
+    int at = Collections.binarySearch(best, this, ORDER);
+    if (at < 0) {
+      best.add(-at - 1, this);
     }
-    brief.forEach(
-        (key, value) -> {
-          if (highlights.size() < SHOWN) {
-            highlights.add(new Highlight(key, value));
-          }
-        });
-    return highlights;
+    if (best.size() > SHOWN) {
+      best.remove(SHOWN);
+    }
   }
 
   /** Lists are not, nor is what is too long to take in at a glance. */
@@ -89,11 +94,6 @@ record Highlight(String key, String value) {
     return Terms.of(key, value);
   }
 
-  private int rank() {
-    int rank = TELLING.indexOf(key);
-    return rank < 0 ? TELLING.size() : rank;
-  }
-
   static void write(List<Highlight> highlights, ByteWriter out) {
     out.varint(highlights.size());
     for (Highlight highlight : highlights) {
@@ -111,7 +111,8 @@ record Highlight(String key, String value) {
     for (int left = in.count(); left > 0; left--) {
       int rank = in.count();
       highlights.add(
-          new Highlight(rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
+          new Highlight(
+              rank, rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
     }
     return highlights;
   }

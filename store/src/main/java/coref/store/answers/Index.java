@@ -4,35 +4,36 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import java.util.ArrayList;
-import java.util.List;
 
-/** The directory's last stage: files what {@link Describe} sent under the names. */
-record Index() implements Stage {
+/** The directory's second stage: applies what {@link Report} sent. It sends nothing. */
+record Index(long epoch, Pass pass) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    mail.byKey(Describe.POSTINGS, Posting::readFrom, (home, all) -> file(shard, home, all));
-    CardCopies.file(shard, mail);
-    mail.each(
-        Describe.NEW_TERMS,
-        (list, in) -> {
-          Namesake namesake = Namesake.readFrom(in);
-          byte[] more = in.bytes();
-          NamesakeList namesakes = NamesakeList.open(shard, list);
-          if (namesakes != null) {
-            namesakes.extend(shard, namesake, more);
-          }
-        });
+    updateProfiles(shard, mail);
+    TermIndex.Writer terms = new TermIndex.Writer(mail.budget());
+    mail.byKey(
+        Report.POSTINGS,
+        Posting::readFrom,
+        (key, postings) -> new NamesakeList(shard, key).update(shard, postings, terms));
+    terms.save(shard);
+    Lexicon.receive(shard, mail);
   }
 
-  /** Now and then two names have one key. */
-  private static void file(Shard shard, long home, List<Posting> postings) {
-    while (!postings.isEmpty()) {
-      String rest = postings.get(0).rest();
-      List<Posting> same = new ArrayList<>(postings);
-      same.removeIf(posting -> !posting.rest().equals(rest));
-      postings.removeIf(posting -> posting.rest().equals(rest));
-      NameIndex.file(shard, home, rest, same);
-    }
+  private void updateProfiles(Shard shard, Mail mail) {
+    History history = new History(shard, mail, epoch);
+    mail.byKey(
+        Report.CONTRIBUTIONS,
+        Contribution::readFrom,
+        (entity, contributions) -> {
+          EntityProfile profile = new EntityProfile(shard, entity);
+          long oldSize = profile.size();
+          profile.update(shard, contributions);
+          if (pass == Pass.ONLY) {
+            history.note(entity, oldSize, profile.size());
+          } else if (pass != Pass.REBUILD) {
+            Origins.noteSize(shard, entity, oldSize);
+          }
+        });
+    history.save();
   }
 }

@@ -35,7 +35,7 @@ record MembersOf(long key, long from, int limit) implements ShardQuestion<Member
       out.varint(0).fixed64(shard.successor(key));
       return;
     }
-    Card.of(shard.rows(), key).describe(key).writeTo(out.varint(1));
+    new EntityProfile(shard.rows(), key).describe().writeTo(out.varint(1));
     out.raw(slice, 0, slice.length);
   }
 

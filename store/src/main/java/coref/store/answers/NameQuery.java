@@ -9,11 +9,18 @@ import java.util.Map;
  *
  * @param type the only type wanted, or null
  * @param attrs for each of these, some mention of the entity has to have that value
+ * @param similar whether to fill the page with similar names although an entity has the very name
  */
-public record NameQuery(String name, Mention.Type type, Map<String, String> attrs, int limit) {
+public record NameQuery(
+    String name, Mention.Type type, Map<String, String> attrs, int limit, boolean similar) {
   public static final int MAX_LIMIT = 100;
 
   private static final int MAX_VALUES = 32;
+
+  /** A search that tries similar names only if it finds nobody of the very name. */
+  public NameQuery(String name, Mention.Type type, Map<String, String> attrs, int limit) {
+    this(name, type, attrs, limit, /* similar= */ false);
+  }
 
   /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
   public NameQuery {

@@ -1,6 +1,5 @@
 package coref.store.answers;
 
-import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
@@ -8,36 +7,19 @@ import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
-/**
- * The best of the names under one anchor that are like a name, or the same, with their entities.
- *
- * @param limit it stops when the better names have so many entities, unless it is {@code narrowed}
- */
-record NamesLike(
-    Anchor anchor, SearchName name, Set<Mention.Type> types, int limit, boolean narrowed)
-    implements ShardQuestion<NamesLike.Answer> {
-  /** How many names are searched for the attributes, or for entities that others do not have. */
-  static final int MOST_NAMES = 128;
+/** The best of the names under one anchor that are like a name. */
+record NamesLike(Anchor anchor, SearchName name, Set<Mention.Type> types)
+    implements ShardQuestion<List<NamesLike.Match>> {
+  static final int MAX_NAMES = 128;
 
-  /**
-   * A name by its {@link SearchName#key}, how well it matches, and its largest entities.
-   *
-   * @param list the id of its sifted {@link NamesakeList} if it may have more, or {@link Ids#NONE}
-   */
-  record Match(long key, int score, List<Namesake> largest, long list) {
+  /** A name by the key of its {@link NamesakeList}, and how well it matches. */
+  record Match(long list, int score) {
     static final Comparator<Match> BEST_FIRST =
-        Comparator.comparingInt((Match match) -> -match.score)
-            .thenComparingInt(match -> -match.largest.get(0).tier())
-            .thenComparingLong(Match::key);
+        Comparator.comparingInt((Match match) -> -match.score).thenComparingLong(Match::list);
   }
-
-  /** With the cards of those of the best entities that have a copy here, by their ids. */
-  record Answer(List<Match> matches, Map<Long, Card> cards) {}
 
   @Override
   public Kind kind() {
@@ -46,7 +28,7 @@ record NamesLike(
 
   @Override
   public long key() {
-    return anchor.key(0);
+    return anchor.key(0, 0);
   }
 
   @Override
@@ -56,7 +38,6 @@ record NamesLike(
         .string(String.join(" ", name.words()))
         .varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
-    out.varint(limit).varint(narrowed ? 1 : 0);
   }
 
   static NamesLike readFrom(ByteReader in) {
@@ -66,42 +47,27 @@ record NamesLike(
     for (int left = in.count(); left > 0; left--) {
       types.add(TypeBit.in(in.count()));
     }
-    return new NamesLike(anchor, name, types, in.count(), in.count() == 1);
+    return new NamesLike(anchor, name, types);
   }
 
   @Override
   public void answer(Lookup shard, ByteWriter out) {
-    List<Match> matches = new NameFinder(shard.rows(), this).run();
-    out.varint(matches.size());
-    for (Match match : matches) {
-      out.fixed64(match.key).varint(match.score).signed(match.list);
-      Namesake.writeAll(match.largest, out);
-    }
-    Candidates candidates = new Candidates();
-    matches.forEach(match -> candidates.note(match.largest, match.score));
-    for (long entity : candidates.best(narrowed ? 0 : limit)) {
-      byte[] card = CardCopies.get(shard.rows(), anchor, entity);
-      if (card != null) {
-        out.bytes(card).key(entity);
-      }
-    }
-    out.varint(0);
+    List<Match> best =
+        Lexicon.like(shard.rows(), anchor, name, types).long2IntEntrySet().stream()
+            .map(found -> new Match(found.getLongKey(), found.getIntValue()))
+            .sorted(Match.BEST_FIRST)
+            .limit(MAX_NAMES)
+            .toList();
+    out.varint(best.size());
+    best.forEach(match -> out.fixed64(match.list).varint(match.score));
   }
 
   @Override
-  public Answer readAnswer(ByteReader in) {
+  public List<Match> readAnswer(ByteReader in) {
     List<Match> matches = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
-      long key = in.fixed64();
-      int score = in.count();
-      long list = in.signed();
-      matches.add(new Match(key, score, Namesake.readAll(in), list));
+      matches.add(new Match(in.fixed64(), in.count()));
     }
-    Map<Long, Card> cards = new HashMap<>();
-    while (in.count() > 0) {
-      Card card = Card.readFrom(in);
-      cards.put(in.key(), card);
-    }
-    return new Answer(matches, cards);
+    return matches;
   }
 }

@@ -7,246 +7,265 @@ import coref.inference.stage.Table;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import it.unimi.dsi.fastutil.longs.LongList;
+import coref.model.Mention;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * All the entities of a name that has more than its {@link NameEntry} lists, the largest first.
- * Each is a row of its own, so a change costs the same however long the list.
+ * The entities that have one name, on the shard of the name's hash.
  *
- * <p>A key is the top of the list's id and then a <i>position</i>: the tier, and 20 bits of the
- * entity. A row has the entities with that key, each with the bottom of its list's id.
- *
- * <p>Under the name's first anchor the list is <i>sifted</i>: its entities carry a {@link Digest}.
- * A very long one is also <i>inverted</i>, in a {@link TermIndex}.
+ * <p>The <i>head</i> is one row, with the entities that have the most mentions of the name. For
+ * nearly every name that is all. The others are the <i>tail</i>, with a row for each
+ * <i>position</i>, which is 20 bits of a hash of the entity. So a change costs the same however
+ * long the list. A very long list also has a {@link TermIndex}.
  */
 final class NamesakeList {
-  static final Table TABLE = new Table(34, "namesakes", Table.Kind.GROUPED);
+  static final Table HEADS = new Table(34, "namesakes", Table.Kind.PACKED);
+  static final Table TAILS = new Table(36, "more namesakes", Table.Kind.GROUPED);
 
-  /** A list's id to its length and kind. */
-  static final Table LISTS = new Table(36, "lists", Table.Kind.PACKED);
+  static final int HEAD_SIZE = 16;
 
-  static final int ENTITY_BITS = 20;
+  /** Up to here a search is narrowed by asking every entity's profile. */
+  static final int MAX_UNINDEXED = 128;
+
+  static final int POSITION_BITS = 20;
 
   /** Where a listing begins, and what says that it has ended. */
   static final long START = 0;
 
-  static final long END = 1L << (Namesake.TIER_BITS + ENTITY_BITS);
+  static final long END = 1L << POSITION_BITS;
 
-  /** Sifting so many takes about a millisecond. */
-  static final int INVERTED_FROM = 2048;
+  /** The most rows of a tail that are read to find its largest entities. */
+  private static final int MAX_RANKED = 1024;
 
-  private static final int PLAIN = 0;
-  private static final int SIFTED = 1;
-  private static final int INVERTED = 2;
-  private static final int POINTERS_AT_ONCE = 512;
+  /**
+   * Some of the list, and where it goes on.
+   *
+   * @param indexed whether it was chosen by the terms of the mentions with this name alone
+   */
+  record Stretch(List<Namesake> namesakes, long next, boolean indexed) {}
 
-  /** Some of the list, and where it goes on. */
-  record Stretch(List<Namesake> namesakes, long next) {}
-
-  private record Item(int list, long entity, byte[] digest) {}
+  /** The tails of two names may share their keys, and are then told apart by {@code tag}. */
+  private record TailEntry(int tag, Namesake namesake) {}
 
   private final Rows rows;
-  private final long id;
-  private final TermIndex index;
-  private final long stored;
-  private long length;
-  private int kind;
+  private final long key;
+  private final List<Namesake> head = new ArrayList<>(2);
+  private long tailSize;
+  private boolean indexed;
 
-  private NamesakeList(Rows rows, long id, long header) {
+  NamesakeList(Rows rows, long key) {
     this.rows = rows;
-    this.id = id;
-    this.index = new TermIndex(id);
-    this.stored = header;
-    this.length = header >>> 2;
-    this.kind = (int) header & 3;
-  }
-
-  /** The id of the list of the name with this entry. It is on the entry's shard. */
-  static long id(long home, String rest) {
-    return Sharding.beside(home, Hashes.of(home, Hashes.of(rest)));
-  }
-
-  /** The list, or null if the name has never needed one. */
-  static NamesakeList open(Rows rows, long id) {
-    byte[] row = rows.get(LISTS, id);
-    return row == null ? null : new NamesakeList(rows, id, new ByteReader(row).varint());
-  }
-
-  /** Should two names ever have one id, they share the list. */
-  static NamesakeList create(Rows rows, long id, boolean sifted) {
-    NamesakeList shared = open(rows, id);
-    return shared == null ? new NamesakeList(rows, id, sifted ? SIFTED : PLAIN) : shared;
-  }
-
-  /** From or to tier 0 if it joins or leaves. One that joins brings its digest. */
-  void move(Shard shard, long entity, int from, int to, byte[] joining) {
-    byte[] digest = joining;
-    long before = position(new Namesake(entity, from));
-    long now = position(new Namesake(entity, to));
-    if (from != 0) {
-      List<Item> items = items(before);
-      int at = indexOf(entity, items);
-      if (at < 0) {
-        throw lacks(id, new Namesake(entity, from));
+    this.key = key;
+    byte[] row = rows.get(HEADS, key);
+    if (row != null) {
+      ByteReader in = new ByteReader(row);
+      long header = in.varint();
+      tailSize = header >>> 1;
+      indexed = (header & 1) == 1;
+      while (in.hasMore()) {
+        head.add(Namesake.readFrom(in));
       }
-      digest = items.remove(at).digest;
-      put(shard, before, items);
-      length--;
-    }
-    if (to != 0) {
-      List<Item> items = items(now);
-      items.add(new Item((int) id, entity, digest));
-      put(shard, now, items);
-      length++;
-    }
-    boolean stays = from != 0 && to != 0 && TermIndex.pointer(before) == TermIndex.pointer(now);
-    if (kind == INVERTED && !stays && from != 0) {
-      index.count(shard, before, digest, -1);
-    }
-    if (kind == INVERTED && !stays && to != 0) {
-      index.count(shard, now, digest, 1);
     }
   }
 
-  /** Adds to an entity's digest, if it is on the list and has one. */
-  void extend(Shard shard, Namesake namesake, byte[] more) {
-    long position = position(namesake);
-    List<Item> items = items(position);
-    int at = indexOf(namesake.entity(), items);
-    byte[] digest = at < 0 ? Digest.NONE : items.get(at).digest;
-    if (digest.length == 0) {
-      return;
-    }
-    byte[] joined = Digest.join(digest, more);
-    items.set(at, new Item((int) id, namesake.entity(), joined));
-    put(shard, position, items);
-    if (kind == INVERTED && joined.length == 0) {
-      index.count(shard, position, digest, -1);
-      index.count(shard, position, Digest.NONE, 1);
-    } else if (kind == INVERTED) {
-      index.count(shard, position, more, 1);
-    }
+  static long keyOf(SearchName name, Mention.Type type) {
+    return Sharding.key(name.key(type));
   }
 
-  /** Ends the moves. */
-  void save(Shard shard) {
-    if (kind == SIFTED && length >= INVERTED_FROM) {
-      kind = INVERTED;
-      rows.scan(
-          TABLE,
-          key(START),
-          key(END - 1),
-          (key, row) -> {
-            forOwn(row, item -> index.count(shard, key % END, item.digest, 1));
-            return true;
-          });
+  static long position(long entity) {
+    return Hashes.of(entity, 0) >>> (Long.SIZE - POSITION_BITS);
+  }
+
+  /** Up to {@code most} entities, of those with the most mentions of the name. */
+  List<Namesake> largest(int most) {
+    List<Namesake> found = new ArrayList<>(head);
+    if (most > head.size()) {
+      found.addAll(startOfTail());
     }
-    long header = length << 2 | kind;
-    if (length == 0) {
-      shard.delete(LISTS, id);
-    } else if (header != stored) {
-      shard.put(LISTS, id, new ByteWriter().varint(header).toBytes());
-    }
+    found.sort(Namesake.MOST_MENTIONS_FIRST);
+    return found.subList(0, Math.min(most, found.size()));
   }
 
   /** About {@code most} entities that may have all the terms, after a bounded amount of work. */
-  Stretch read(long from, long[] terms, int most) {
-    if (kind == INVERTED && terms.length > 0) {
-      return follow(index.find(rows, terms, from, POINTERS_AT_ONCE), terms, most);
+  Stretch candidates(long from, long[] terms, int most) {
+    if (!indexed) {
+      return new Stretch(largest(Integer.MAX_VALUE), END, false);
     }
+    List<Namesake> found = new ArrayList<>(from == START ? head : List.of());
+    TermIndex.Positions positions = TermIndex.find(rows, key, terms, from);
+    for (long position : positions.sorted()) {
+      if (found.size() >= most && position > from) {
+        return new Stretch(found, position, true);
+      }
+      addOwn(rows.get(TAILS, tailKey(position)), found);
+    }
+    return new Stretch(found, positions.next(), true);
+  }
+
+  /** Applies the postings, and writes the list. */
+  void update(Shard shard, List<Posting> postings, TermIndex.Writer terms) {
+    List<Namesake> changes = netChanges(postings);
+    if (!indexed && head.size() + tailSize + changes.size() > MAX_UNINDEXED) {
+      largest(Integer.MAX_VALUE).forEach(old -> terms.addWithUnknownTerms(key, old.entity()));
+      indexed = true;
+    }
+    if (indexed) {
+      postings.forEach(posting -> terms.add(key, posting));
+    }
+    boolean headShrank = false;
+    for (Namesake change : changes) {
+      headShrank |= apply(shard, change.entity(), change.mentions());
+    }
+    if (headShrank) {
+      startOfTail().stream()
+          .sorted(Namesake.MOST_MENTIONS_FIRST)
+          .limit(HEAD_SIZE)
+          .forEach(namesake -> apply(shard, namesake.entity(), 0));
+    }
+    save(shard);
+  }
+
+  private static List<Namesake> netChanges(List<Posting> postings) {
+    postings.sort(Comparator.comparingLong(Posting::entity));
+    List<Namesake> changes = new ArrayList<>(postings.size());
+    long sum = 0;
+    for (int i = 0; i < postings.size(); i++) {
+      long entity = postings.get(i).entity();
+      sum += postings.get(i).mentions();
+      if (sum != 0 && (i + 1 == postings.size() || postings.get(i + 1).entity() != entity)) {
+        changes.add(new Namesake(entity, sum));
+        sum = 0;
+      }
+    }
+    return changes;
+  }
+
+  /** Puts the entity where its new count belongs. Returns whether one in the head lost mentions. */
+  private boolean apply(Shard shard, long entity, long change) {
+    for (int i = 0; i < head.size(); i++) {
+      if (head.get(i).entity() == entity) {
+        Namesake now = counted(entity, head.get(i).mentions() + change);
+        if (now.mentions() == 0) {
+          head.remove(i);
+        } else {
+          head.set(i, now);
+        }
+        return change < 0;
+      }
+    }
+    List<TailEntry> row = tailSize == 0 ? new ArrayList<>(0) : tailRow(entity);
+    long before = takeOut(entity, row);
+    Namesake now = counted(entity, before + change);
+    Namesake left = now.mentions() == 0 ? null : offerToHead(now);
+    boolean staysInTail = now.equals(left);
+    if (staysInTail ? change != 0 : before > 0) {
+      putTailRow(shard, entity, row, staysInTail ? now : null);
+    }
+    if (left != null && !staysInTail) {
+      putTailRow(shard, left.entity(), tailRow(left.entity()), left);
+    }
+    tailSize += (left == null ? 0 : 1) - (before == 0 ? 0 : 1);
+    return false;
+  }
+
+  /** Returns the one for which there is no room, or null. Among equals the one in it stays. */
+  private Namesake offerToHead(Namesake namesake) {
+    if (head.size() < HEAD_SIZE) {
+      head.add(namesake);
+      return null;
+    }
+    Namesake least = Collections.max(head, Namesake.MOST_MENTIONS_FIRST);
+    return namesake.mentions() > least.mentions()
+        ? head.set(head.indexOf(least), namesake)
+        : namesake;
+  }
+
+  private Namesake counted(long entity, long mentions) {
+    if (mentions < 0) {
+      throw new IllegalStateException(
+          "list %d has too few mentions of entity %d: a change was reported twice, or not at all"
+              .formatted(key, entity));
+    }
+    return new Namesake(entity, mentions);
+  }
+
+  private void save(Shard shard) {
+    if (head.isEmpty()) {
+      shard.delete(HEADS, key);
+      return;
+    }
+    ByteWriter row = new ByteWriter(32).varint(tailSize << 1 | (indexed ? 1 : 0));
+    head.forEach(namesake -> namesake.writeTo(row));
+    shard.put(HEADS, key, row.toBytes());
+  }
+
+  private List<Namesake> startOfTail() {
     List<Namesake> found = new ArrayList<>();
-    long[] next = {END};
-    rows.scan(
-        TABLE,
-        key(from),
-        key(END - 1),
-        (key, row) -> {
-          if (found.size() >= most) {
-            next[0] = key % END;
-            return false;
-          }
-          sift(key % END, row, terms, found);
-          return true;
-        });
-    return new Stretch(found, next[0]);
-  }
-
-  private Stretch follow(TermIndex.Pointers pointers, long[] terms, int most) {
-    List<Namesake> found = new ArrayList<>();
-    for (long pointer : pointers.sorted()) {
-      if (found.size() >= most) {
-        return new Stretch(found, pointer);
-      }
-      LongList positions = TermIndex.positions(pointer);
-      positions.forEach(position -> sift(position, rows.get(TABLE, key(position)), terms, found));
+    if (tailSize > 0) {
+      rows.scan(
+          TAILS,
+          tailKey(START),
+          tailKey(END - 1),
+          (position, row) -> {
+            addOwn(row, found);
+            return found.size() < MAX_RANKED;
+          });
     }
-    return new Stretch(found, pointers.next());
+    return found;
   }
 
-  private void sift(long position, byte[] row, long[] terms, List<Namesake> found) {
-    int tier = Namesake.TOP_TIER - (int) (position >>> ENTITY_BITS);
-    forOwn(
-        row,
-        item -> {
-          if (Digest.mayHaveAll(item.digest, terms)) {
-            found.add(new Namesake(item.entity, tier));
-          }
-        });
-  }
-
-  private void forOwn(byte[] row, Consumer<Item> consumer) {
-    for (Item item : decode(row)) {
-      if (item.list == (int) id) {
-        consumer.accept(item);
+  private void addOwn(byte[] row, List<Namesake> found) {
+    for (TailEntry entry : decode(row)) {
+      if (entry.tag == tag()) {
+        found.add(entry.namesake);
       }
     }
   }
 
-  private int indexOf(long entity, List<Item> items) {
-    for (int i = 0; i < items.size(); i++) {
-      if (items.get(i).list == (int) id && items.get(i).entity == entity) {
-        return i;
+  /** Returns its count, or 0 if it is not in the row. */
+  private long takeOut(long entity, List<TailEntry> row) {
+    for (int i = 0; i < row.size(); i++) {
+      if (row.get(i).tag == tag() && row.get(i).namesake.entity() == entity) {
+        return row.remove(i).namesake.mentions();
       }
     }
-    return -1;
+    return 0;
   }
 
-  static IllegalStateException lacks(long id, Namesake namesake) {
-    return new IllegalStateException(
-        "list %d lacks %s: a change was reported twice, or not at all".formatted(id, namesake));
+  private int tag() {
+    return (int) key & 0xFFFF;
   }
 
-  private static long position(Namesake namesake) {
-    return (long) (Namesake.TOP_TIER - namesake.tier()) << ENTITY_BITS
-        | Hashes.of(namesake.entity(), 0) >>> (Long.SIZE - ENTITY_BITS);
+  private long tailKey(long position) {
+    return (key & -END) | position;
   }
 
-  private long key(long position) {
-    return (id & -END) | position;
+  private List<TailEntry> tailRow(long entity) {
+    return decode(rows.get(TAILS, tailKey(position(entity))));
   }
 
-  private List<Item> items(long position) {
-    return decode(rows.get(TABLE, key(position)));
-  }
-
-  private static List<Item> decode(byte[] row) {
-    List<Item> items = new ArrayList<>(2);
-    for (ByteReader in = new ByteReader(row == null ? Digest.NONE : row); in.hasMore(); ) {
-      items.add(new Item(in.fixed32(), in.key(), in.bytes()));
+  private static List<TailEntry> decode(byte[] row) {
+    List<TailEntry> entries = new ArrayList<>(2);
+    for (ByteReader in = row == null ? null : new ByteReader(row); in != null && in.hasMore(); ) {
+      entries.add(new TailEntry(in.fixed16(), Namesake.readFrom(in)));
     }
-    return items;
+    return entries;
   }
 
-  private void put(Shard shard, long position, List<Item> items) {
-    ByteWriter out = new ByteWriter();
-    items.forEach(item -> out.fixed32(item.list).key(item.entity).bytes(item.digest));
-    if (items.isEmpty()) {
-      shard.delete(TABLE, key(position));
+  /** Writes the row at the entity's position, with {@code added} unless that is null. */
+  private void putTailRow(Shard shard, long entity, List<TailEntry> entries, Namesake added) {
+    if (added != null) {
+      entries.add(new TailEntry(tag(), added));
+    }
+    ByteWriter row = new ByteWriter(32);
+    entries.forEach(entry -> entry.namesake.writeTo(row.fixed(entry.tag, Short.BYTES)));
+    if (entries.isEmpty()) {
+      shard.delete(TAILS, tailKey(position(entity)));
     } else {
-      shard.put(TABLE, key(position), out.toBytes());
+      shard.put(TAILS, tailKey(position(entity)), row.toBytes());
     }
   }
 }

@@ -2,38 +2,39 @@ package coref.store.answers;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import java.util.Arrays;
 
 /**
- * A change to an entity's standing under one of its names, at one {@link Anchor}.
+ * A change in how many of an entity's mentions have a name.
  *
- * @param rest the name's other words
- * @param from its tier before, or 0 if it did not have the name
- * @param to its tier now, or 0 if it no longer has it
- * @param places where the name has to have signposts
- * @param sifted whether a long list at this anchor keeps digests
+ * @param codes {@linkplain TermIndex#code of} the terms that they add. Only a very common name uses
+ *     them, but the sender cannot know which names are
  */
-record Posting(
-    String rest, long entity, int from, int to, int[] places, boolean sifted, byte[] digest) {
+record Posting(long entity, int mentions, int[] codes) {
+  static Posting of(long entity, Contribution contribution) {
+    int[] codes = new int[contribution.terms().length];
+    int added = 0;
+    for (int i = 0; i < codes.length; i++) {
+      if (contribution.count(i) > 0) {
+        codes[added++] = TermIndex.code(contribution.terms()[i]);
+      }
+    }
+    return new Posting(
+        entity,
+        contribution.mentions(),
+        added == codes.length ? codes : Arrays.copyOf(codes, added));
+  }
 
   void writeTo(ByteWriter out) {
-    out.string(rest).key(entity).varint(from).varint(to);
-    out.varint(places.length << 1 | (sifted ? 1 : 0));
-    for (int place : places) {
-      out.fixed(place, Short.BYTES);
+    out.key(entity).signed(mentions).varint(codes.length);
+    for (int code : codes) {
+      out.fixed32(code);
     }
-    out.bytes(digest);
   }
 
   static Posting readFrom(ByteReader in) {
-    String rest = in.string();
-    long entity = in.key();
-    int from = in.count();
-    int to = in.count();
-    int counts = in.count();
-    int[] places = new int[counts >>> 1];
-    for (int i = 0; i < places.length; i++) {
-      places[i] = in.fixed16();
-    }
-    return new Posting(rest, entity, from, to, places, (counts & 1) == 1, in.bytes());
+    Posting posting = new Posting(in.key(), (int) in.signed(), new int[in.items()]);
+    in.fixed32s(posting.codes, 0);
+    return posting;
   }
 }

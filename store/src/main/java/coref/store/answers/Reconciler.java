@@ -40,7 +40,7 @@ public record Reconciler(SnapshotReader reader, Scorer scorer) {
   private CompletableFuture<List<Fit>> fits(Row row, Mention.Type type) {
     Mention mention = new Mention("", null, type, row.name, row.attrs, null);
     return reader
-        .search(new NameQuery(row.name, type, Map.of(), MOST_CANDIDATES))
+        .search(new NameQuery(row.name, type, Map.of(), MOST_CANDIDATES, /* similar= */ true))
         .thenApply(hits -> hits.stream().map(Hit::entity).map(Entity::id).toList())
         .thenCompose(
             named ->

@@ -6,83 +6,104 @@ import coref.inference.rows.Resolution;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.model.Hashes;
 import coref.model.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
- * The directory's first stage: each changed mention tells the entity it left and the one it joined.
+ * The directory's first stage. Each changed mention is reported to the entity that it left and the
+ * one that it joined, and to the shard of its name. A new text is also sent to the {@link Lexicon}.
  */
-record Report(Resolution resolution) implements Stage {
+record Report(Resolution resolution, Pass pass) implements Stage {
   static final int CONTRIBUTIONS = 32;
-  static final String CHANGED = "changed";
+  static final int POSTINGS = 33;
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-
     Lookup lookup = new Lookup(shard, resolution);
     History.Flows flows = new History.Flows();
-    Outbox outbox = new Outbox(mail);
-    int[] changed = {0};
+    Outbox outbox = new Outbox(mail, shard.sharding());
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
-          changed[0] += report(lookup, handle, Change.fromRow(row), flows, outbox) ? 1 : 0;
+          report(lookup, handle, Change.fromRow(row), flows, outbox);
           return true;
         });
     outbox.close();
-    flows.send(mail);
-    tally.add(CHANGED, changed[0]);
+    if (pass == Pass.ONLY) {
+      flows.send(mail);
+    }
   }
 
-  private static boolean report(
+  private static void report(
       Lookup lookup, long handle, Change change, History.Flows flows, Outbox outbox) {
     long entity = lookup.assignment(handle).entity();
-    if (change.before() != null
-        && change.before().entity() == entity
-        && change.replaced() == null) {
-      return false;
+    boolean sameText = change.before() != null && change.replaced() == null;
+    if (sameText && change.before().entity() == entity) {
+      return;
     }
     Mention mention = lookup.evidence(handle);
     if (change.before() != null) {
-      Mention before = change.replaced() == null ? mention : change.replaced();
-      outbox.add(change.before().entity(), before, -1);
+      Mention before = sameText ? mention : change.replaced();
+      outbox.add(change.before().entity(), Contribution.leaving(before), false);
       flows.add(change.before().entity(), entity);
     }
-    outbox.add(entity, mention, 1);
-    return true;
+    outbox.add(entity, Contribution.joining(mention), !sameText);
   }
 
   /**
-   * Sends an entity's first few mentions at once, and adds up the rest. So a giant's home gets a
-   * few messages from each shard, however many of its mentions change.
+   * Sends an entity's first few mentions at once, and adds up the rest. So a huge entity's home
+   * gets a few messages from each shard, however many of its mentions change.
    */
   static final class Outbox {
     private static final int SENT_ALONE = 8;
 
-    private final Mail mail;
-    private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
-    private final Long2ObjectMap<Contribution> sums = new Long2ObjectLinkedOpenHashMap<>();
+    private record Key(long entity, Spelling spelling) {}
 
-    Outbox(Mail mail) {
+    private final Mail mail;
+    private final Sharding sharding;
+    private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
+    private final LongSet sentToLexicon = new LongOpenHashSet();
+    private final Map<Key, Contribution.Sum> sums = new LinkedHashMap<>();
+
+    Outbox(Mail mail, Sharding sharding) {
       this.mail = mail;
+      this.sharding = sharding;
     }
 
-    void add(long entity, Mention mention, int amount) {
+    void add(long entity, Contribution mention, boolean isNewText) {
+      Spelling spelling = mention.spelling();
+      SearchName name = null;
+      if (isNewText
+          && sentToLexicon.add(Hashes.of(spelling.text()) ^ TypeBit.of(spelling.type()))) {
+        name = SearchName.of(spelling.text());
+        Lexicon.send(name, spelling.type(), sharding, mail);
+      }
       if (seen.addTo(entity, 1) < SENT_ALONE) {
-        new Contribution().add(mention, amount).writeTo(mail.post(CONTRIBUTIONS, entity));
+        send(entity, mention, name == null ? SearchName.of(spelling.text()) : name);
       } else {
-        Contribution sum = sums.computeIfAbsent(entity, (long absent) -> new Contribution());
-        long before = sum.heapBytes();
-        mail.budget().reserve(sum.add(mention, amount).heapBytes() - before);
+        sums.computeIfAbsent(new Key(entity, spelling), key -> new Contribution.Sum(mail.budget()))
+            .add(mention);
       }
     }
 
     void close() {
-      sums.forEach((entity, sum) -> sum.writeTo(mail.post(CONTRIBUTIONS, entity)));
+      sums.forEach(
+          (key, sum) ->
+              send(key.entity, sum.total(key.spelling), SearchName.of(key.spelling.text())));
+    }
+
+    private void send(long entity, Contribution mentions, SearchName name) {
+      mentions.writeTo(mail.post(CONTRIBUTIONS, entity));
+      long list = NamesakeList.keyOf(name, mentions.spelling().type());
+      Posting.of(entity, mentions).writeTo(mail.post(POSTINGS, list));
     }
   }
 }

@@ -91,8 +91,14 @@ public final class Scorer {
                         sum.entity().type() == type
                             ? Optional.of(fit(lone, sum, sum.entity().id().equals(own)))
                             : Optional.empty()))
+        .thenCompose(fits -> Futures.all(fits.stream().map(this::withName).toList()))
         .thenApply(
             fits -> fits.stream().sorted(Comparator.comparingLong(Fit::gain).reversed()).toList());
+  }
+
+  private CompletableFuture<Fit> withName(Fit fit) {
+    return EntityPage.withName(fit.entity(), asker)
+        .thenApply(named -> new Fit(named, fit.terms(), fit.estimated()));
   }
 
   /** As in the search, every shared key is a vote, and a rare key a strong one. */

@@ -2,121 +2,125 @@ package coref.store.answers;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.inference.rows.Ids;
 import coref.model.Mention;
 import coref.store.answers.NamesLike.Match;
 import coref.store.answers.NamesakeList.Stretch;
 import coref.store.answers.SnapshotReader.Hit;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One search. The shard of each of its words says which names are like it and who has them, and
- * adds the {@link CardCopies} that it has. Most searches end there; otherwise the homes of the best
- * entities give the cards that are missing.
+ * One search. The shard of the name lists its entities, and their homes describe them: two steps.
+ * Only if that finds nobody, or similar names were asked for and the page has room, is the {@link
+ * Lexicon} asked for more names, whose lists are then read in the same way.
  *
- * <p>A long page, or one that is narrowed by attributes, may need more entities of a common name
- * than the name index lists. Then it reads on in that name's {@link NamesakeList}, and checks the
- * candidates' profiles as it goes, until the page is full or the list ends. So it misses no entity
- * however common the name.
+ * <p>A search that is narrowed by attributes checks the candidates' profiles as it goes, until the
+ * page is full or the lists end.
  */
 final class Search {
-  private static final Comparator<Hit> BEST_FIRST =
-      Comparator.comparingInt((Hit hit) -> -hit.score())
-          .thenComparingLong(hit -> -hit.entity().size())
-          .thenComparing(hit -> hit.entity().id());
+  /** Bounds the shards that one step asks. */
+  private static final int LISTS_AT_ONCE = 32;
 
-  /** The long list of a name that matches so well, from a position on. */
+  private static final int CHECKED_AT_ONCE = 2 * NamesakeList.MAX_UNINDEXED;
+
+  /** After so many entities that lack the attributes, similar names are given up. */
+  private static final int MAX_REJECTIONS = 2048;
+
+  /** The list of a name that matches so well, from a position on. */
   private record Source(long list, int score, long from) {}
 
   private final Asker asker;
+  private final NameQuery query;
   private final SearchName name;
   private final Set<Mention.Type> types;
   private final long[] terms;
   private final boolean narrowed;
-  private final int limit;
 
   // One step runs at a time, and each future orders its step before the next.
   private final Candidates candidates = new Candidates();
-  private final Map<Long, Card> cards = new HashMap<>();
+  private boolean usedTermIndex;
 
   Search(Asker asker, NameQuery query) {
     this.asker = asker;
-    this.name = SearchName.of(Contribution.shorten(query.name()));
+    this.query = query;
+    this.name = SearchName.of(Spelling.shorten(query.name()));
     this.types =
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
     this.terms = Terms.required(query.attrs());
     this.narrowed = terms.length > 0;
-    this.limit = query.limit();
   }
 
   CompletableFuture<List<Hit>> run() {
-    List<NamesLike> questions = new ArrayList<>();
-    Anchor.like(name, asker.sharding())
-        .forEach(anchor -> questions.add(new NamesLike(anchor, name, types, limit, narrowed)));
+    List<Source> exact =
+        types.stream()
+            .map(
+                type ->
+                    new Source(
+                        NamesakeList.keyOf(name, type), SearchName.EXACT, NamesakeList.START))
+            .toList();
+    return read(exact)
+        .thenCompose(done -> needsSimilarNames() ? readSimilarNames() : completedFuture(null))
+        .thenCompose(done -> describe(narrowed ? 0 : query.limit()))
+        .thenCompose(
+            done ->
+                Futures.all(candidates.hits(query.limit()).stream().map(this::withName).toList()));
+  }
+
+  /** A {@link TermIndex} lacks the values that an entity has only under a variant of the name. */
+  private boolean needsSimilarNames() {
+    int enough = query.similar() || usedTermIndex ? query.limit() : 1;
+    return candidates.countFrom(SearchName.EXACT) < enough;
+  }
+
+  private CompletableFuture<Void> readSimilarNames() {
+    List<NamesLike> questions =
+        Anchor.like(name, asker.sharding()).stream()
+            .map(anchor -> new NamesLike(anchor, name, types))
+            .toList();
     return asker
         .askAll(questions)
-        .thenCompose(this::begin)
-        .thenCompose(done -> fetchCards(candidates.best(limit)))
-        .thenApply(
-            done -> candidates.best(limit).stream().map(this::hit).sorted(BEST_FIRST).toList());
+        .thenCompose(
+            answers ->
+                read(
+                    answers.stream()
+                        .flatMap(List::stream)
+                        .filter(match -> match.score() < SearchName.EXACT)
+                        .distinct()
+                        .sorted(Match.BEST_FIRST)
+                        .limit(NamesLike.MAX_NAMES)
+                        .map(match -> new Source(match.list(), match.score(), NamesakeList.START))
+                        .toList()));
   }
 
-  private Hit hit(long entity) {
-    return new Hit(cards.get(entity).describe(entity), candidates.scoreOf(entity));
-  }
-
-  private CompletableFuture<Void> begin(List<NamesLike.Answer> answers) {
-    List<Match> matches = new ArrayList<>();
-    for (NamesLike.Answer answer : answers) {
-      matches.addAll(answer.matches());
-      cards.putAll(answer.cards());
-    }
-    matches.sort(Match.BEST_FIRST);
-    LongSet names = new LongOpenHashSet();
-    List<Source> sources = new ArrayList<>();
-    for (Match match : matches) {
-      if (names.size() < NamesLike.MOST_NAMES && names.add(match.key())) {
-        if (match.list() != Ids.NONE) {
-          sources.add(new Source(match.list(), match.score(), NamesakeList.START));
-        }
-        if (match.list() == Ids.NONE || !narrowed) {
-          candidates.note(match.largest(), match.score());
-        }
-      }
-    }
-    return narrowed ? read(sources) : drain(sources);
-  }
-
-  /** Reads from the sources for as long as one of them could still better the page. */
-  private CompletableFuture<Void> drain(List<Source> sources) {
-    List<Source> open =
-        sources.stream().filter(source -> candidates.countFrom(source.score) < limit).toList();
-    return open.isEmpty() ? completedFuture(null) : read(open);
-  }
-
+  /**
+   * Reads from the sources, the best first, for as long as the page has room for their entities.
+   */
   private CompletableFuture<Void> read(List<Source> sources) {
-    // The first entities of a list have no digests, and few of them pass the check.
-    int most = narrowed ? limit + 2 * NameEntry.LISTED : limit;
+    List<Source> open = sources.stream().filter(this::isWorthReading).toList();
+    if (open.isEmpty()) {
+      return completedFuture(null);
+    }
+    List<Source> now = open.subList(0, Math.min(open.size(), LISTS_AT_ONCE));
+    int most = narrowed ? CHECKED_AT_ONCE : query.limit();
     return asker
         .askAll(
-            sources.stream()
+            now.stream()
                 .map(source -> new EntitiesNamed(source.list, source.from, terms, most))
                 .toList())
         .thenCompose(
             stretches -> {
-              List<Source> rest = take(sources, stretches);
-              return fetchCards(candidates.best(narrowed ? Integer.MAX_VALUE : 0))
-                  .thenCompose(done -> drain(rest));
+              List<Source> rest = take(now, stretches);
+              rest.addAll(open.subList(now.size(), open.size()));
+              return check().thenCompose(done -> read(rest));
             });
+  }
+
+  private boolean isWorthReading(Source source) {
+    return candidates.countFrom(source.score) < query.limit()
+        && (source.score == SearchName.EXACT || candidates.rejections() < MAX_REJECTIONS);
   }
 
   /** Returns the sources that have more. */
@@ -124,7 +128,8 @@ final class Search {
     List<Source> rest = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       Source source = sources.get(i);
-      candidates.note(stretches.get(i).namesakes(), source.score);
+      candidates.add(stretches.get(i).namesakes(), source.score);
+      usedTermIndex |= stretches.get(i).indexed();
       if (stretches.get(i).next() != NamesakeList.END) {
         rest.add(new Source(source.list, source.score, stretches.get(i).next()));
       }
@@ -132,20 +137,26 @@ final class Search {
     return rest;
   }
 
-  /** Fetches those that are missing, and drops the entities that lack the attributes. */
-  private CompletableFuture<Void> fetchCards(List<Long> entities) {
-    List<Long> missing = entities.stream().filter(entity -> !cards.containsKey(entity)).toList();
+  /** Drops candidates that lack the attributes, until the best ones fill a page or none is left. */
+  private CompletableFuture<Void> check() {
+    return !narrowed || candidates.undescribed(query.limit()).isEmpty()
+        ? completedFuture(null)
+        : describe(query.limit() + CHECKED_AT_ONCE).thenCompose(done -> check());
+  }
+
+  private CompletableFuture<Void> describe(int best) {
+    List<Long> entities = candidates.undescribed(best);
     return asker
-        .askAll(missing.stream().map(entity -> new CardOf(entity, terms)).toList())
+        .askAll(entities.stream().map(entity -> new DescriptionOf(entity, terms)).toList())
         .thenAccept(
             found -> {
-              for (int i = 0; i < missing.size(); i++) {
-                long entity = missing.get(i);
-                found
-                    .get(i)
-                    .ifPresentOrElse(
-                        card -> cards.put(entity, card), () -> candidates.drop(entity));
+              for (int i = 0; i < entities.size(); i++) {
+                candidates.describe(entities.get(i), found.get(i));
               }
             });
+  }
+
+  private CompletableFuture<Hit> withName(Hit hit) {
+    return EntityPage.withName(hit.entity(), asker).thenApply(named -> new Hit(named, hit.score()));
   }
 }

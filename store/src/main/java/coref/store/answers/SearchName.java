@@ -24,9 +24,6 @@ final class SearchName {
   private static final int TYPO_COST = 12;
   private static final int INITIAL_COST = 20;
 
-  /** The most that a name scores if it has a typo, or an initial for a word. */
-  static final int ONE_TYPO = EXACT - TYPO_COST;
-
   /** Legal forms, titles and joining words, which people leave out as they please. */
   private static final Set<String> MINOR =
       Set.of(
@@ -122,15 +119,6 @@ final class SearchName {
 
   /** Its first initial in the spelling, or "". */
   String initial() {
-    return initialAmong(words);
-  }
-
-  /** Its first initial in the alphabet, or "". */
-  String leastInitial() {
-    return initialAmong(sorted());
-  }
-
-  private static String initialAmong(List<String> words) {
     for (String word : words) {
       if (word.length() == 1) {
         return word;

@@ -20,7 +20,7 @@ interface ShardQuestion<A> {
     HANDLES_ON(HandlesOn::readFrom),
     ENTITIES_NAMED(EntitiesNamed::readFrom),
     NAMES_LIKE(NamesLike::readFrom),
-    CARD_OF(CardOf::readFrom),
+    DESCRIPTION_OF(DescriptionOf::readFrom),
     CONFLICTS_FROM(ConflictsFrom::readFrom),
     LINES_OF(LinesOf::readFrom),
     VERDICTS_FROM(VerdictsFrom::readFrom),

@@ -31,7 +31,7 @@ record SumOf(long key, int allowed) implements ShardQuestion<Optional<SumOf.Answ
         shard.rows().parse(shard.tables().entities(), key, row -> StoredEntity.head(row, allowed));
     out.varint(head == null ? 0 : 1);
     if (head != null) {
-      Card.of(shard.rows(), key).describe(key).writeTo(out);
+      new EntityProfile(shard.rows(), key).describe().writeTo(out);
       out.bytes(head);
     }
   }

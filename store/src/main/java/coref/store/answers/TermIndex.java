@@ -1,93 +1,108 @@
 package coref.store.answers;
 
 import static coref.store.answers.NamesakeList.END;
-import static coref.store.answers.NamesakeList.ENTITY_BITS;
+import static coref.store.answers.NamesakeList.POSITION_BITS;
 
+import coref.inference.stage.MemoryBudget;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Table;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.Hashes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
- * The digests of a very long list of {@link NamesakeList}, the other way round: for each term,
- * where on the list to look. It is made from the list alone, so no entity needs to know of it.
+ * An inverted index for each very long {@link NamesakeList}: from a term of a mention with that
+ * name to the position of the mention's entity. A row is only a key: 27 bits of a hash of the list
+ * and the term, and then the position.
  *
- * <p>A key is the term's code and then a <i>pointer</i>: a position in which four tiers count as
- * one, so that there is room for it. The row is empty, or counts the entities that share the key.
- * Entities that have no digest are all under one code.
+ * <p>It is append-only, and written without being read. A stale entry costs a search one look at
+ * the list or at a profile, which have the truth. The entities that were on the list before it was
+ * indexed are under a code of their own, and are candidates in every search.
  */
-record TermIndex(long list) {
-  static final Table TABLE = new Table(37, "terms", Table.Kind.GROUPED);
+final class TermIndex {
+  static final Table TABLE = new Table(37, "term index", Table.Kind.GROUPED);
 
-  private static final int BAND_BITS = 2;
-  private static final int POINTER_BITS = Namesake.TIER_BITS - BAND_BITS + ENTITY_BITS;
-  private static final long POINTER = (1L << POINTER_BITS) - 1;
-  private static final long ENTITY = (1L << ENTITY_BITS) - 1;
-  private static final int ANY = 1;
-  private static final byte[] ONCE = {};
+  private static final int UNKNOWN_TERMS = 0;
+  private static final int MAX_SCANNED = 1024;
+  private static final byte[] EMPTY = {};
 
-  /** All the pointers before {@code next} that may lead to an entity with the terms. */
-  record Pointers(LongSortedSet sorted, long next) {}
+  /** All the positions before {@code next} that may hold an entity with the terms. */
+  record Positions(LongSortedSet sorted, long next) {}
 
-  /** Counts {@code amount} more entities with this digest at the position. */
-  void count(Shard shard, long position, byte[] digest, int amount) {
-    long pointer = pointer(position);
-    for (int i = 0; i < Math.max(1, Digest.size(digest)); i++) {
-      long key = key(digest.length == 0 ? ANY : Digest.codeAt(digest, i), pointer);
-      byte[] row = shard.get(TABLE, key);
-      long count = amount + (row == null ? 0 : row.length == 0 ? 1 : new ByteReader(row).varint());
-      if (count == 0) {
-        shard.delete(TABLE, key);
-      } else {
-        shard.put(TABLE, key, count == 1 ? ONCE : new ByteWriter().varint(count).toBytes());
-      }
-    }
+  private TermIndex() {}
+
+  /**
+   * Mostly other bits than a profile's fingerprint, so that their false matches are independent.
+   */
+  static int code(long term) {
+    return (int) (term >>> Byte.SIZE);
   }
 
-  /** Goes by the rarest of the terms, which is the one whose first pointers reach furthest. */
-  Pointers find(Rows rows, long[] terms, long from, int most) {
-    Pointers rarest = scan(rows, Digest.code(terms[0]), from, most);
+  /** Scans the rarest term, which is the one whose first positions reach furthest. */
+  static Positions find(Rows rows, long list, long[] terms, long from) {
+    Positions rarest = scan(rows, list, code(terms[0]), from);
     for (int i = 1; i < terms.length && rarest.next != END; i++) {
-      Pointers other = scan(rows, Digest.code(terms[i]), from, most);
+      Positions other = scan(rows, list, code(terms[i]), from);
       rarest = other.next > rarest.next ? other : rarest;
     }
-    Pointers any = scan(rows, ANY, from, most);
-    long next = Math.min(rarest.next, any.next);
-    rarest.sorted.addAll(any.sorted);
-    return new Pointers(rarest.sorted.headSet(next), next);
-  }
-
-  static long pointer(long position) {
-    return position >>> (ENTITY_BITS + BAND_BITS) << ENTITY_BITS | (position & ENTITY);
-  }
-
-  /** The positions that a pointer may mean. */
-  static LongList positions(long pointer) {
-    LongList positions = new LongArrayList();
-    for (long tier = 0; tier < 1 << BAND_BITS; tier++) {
-      positions.add(
-          (pointer >>> ENTITY_BITS << BAND_BITS | tier) << ENTITY_BITS | (pointer & ENTITY));
+    for (int i = 0; terms.length > 1 && i < terms.length; i++) {
+      long first = firstKey(list, code(terms[i]));
+      rarest.sorted.removeIf((long position) -> rows.get(TABLE, first | position) == null);
     }
-    return positions;
+    Positions unknown = scan(rows, list, UNKNOWN_TERMS, from);
+    long next = Math.min(rarest.next, unknown.next);
+    rarest.sorted.addAll(unknown.sorted);
+    return new Positions(rarest.sorted.headSet(next), next);
   }
 
-  private Pointers scan(Rows rows, int code, long from, int most) {
+  private static Positions scan(Rows rows, long list, int code, long from) {
     LongSortedSet found = new LongRBTreeSet();
+    long first = firstKey(list, code);
     rows.scan(
         TABLE,
-        key(code, from),
-        key(code, POINTER),
-        (key, row) -> found.add(key & POINTER) && found.size() <= most);
-    return new Pointers(found, found.size() > most ? found.lastLong() : END);
+        first | from,
+        first | (END - 1),
+        (key, row) -> found.add(key - first) && found.size() <= MAX_SCANNED);
+    return new Positions(found, found.size() > MAX_SCANNED ? found.lastLong() : END);
   }
 
-  private long key(int code, long pointer) {
-    return Sharding.beside(list, (list ^ code) << POINTER_BITS | pointer);
+  private static long firstKey(long list, int code) {
+    return Sharding.beside(list, Hashes.of(list, code) << POSITION_BITS);
+  }
+
+  /** Collects a task's entries, and writes them in order. */
+  static final class Writer {
+    private final MemoryBudget budget;
+    private final LongArrayList keys = new LongArrayList();
+
+    Writer(MemoryBudget budget) {
+      this.budget = budget;
+    }
+
+    void add(long list, Posting posting) {
+      long position = NamesakeList.position(posting.entity());
+      for (int code : posting.codes()) {
+        keys.add(firstKey(list, code) | position);
+      }
+      budget.reserve((long) Long.BYTES * posting.codes().length);
+    }
+
+    void addWithUnknownTerms(long list, long entity) {
+      keys.add(firstKey(list, UNKNOWN_TERMS) | NamesakeList.position(entity));
+    }
+
+    void save(Shard shard) {
+      long[] sorted = keys.elements();
+      LongArrays.radixSort(sorted, 0, keys.size());
+      for (int i = 0; i < keys.size(); i++) {
+        if (i == 0 || sorted[i] != sorted[i - 1]) {
+          shard.put(TABLE, sorted[i], EMPTY);
+        }
+      }
+    }
   }
 }

@@ -15,10 +15,8 @@ import java.util.Map;
  * model's format changes.
  */
 final class Terms {
-  /** Terms lie from 1 up to this. One wrong match is expected in 2^36 comparisons. */
-  static final long LIMIT = 1L << 36;
-
-  static final long[] NONE = {};
+  /** A term has so many. */
+  static final int BYTES = 5;
 
   /** A longer value has to match as it is written: transliteration is slow on long texts. */
   private static final int LONGEST_FOLDED = 500;
@@ -63,6 +61,10 @@ final class Terms {
     return hash(key, date == null ? folded(value) : date);
   }
 
+  static long ofSpelling(Spelling spelling) {
+    return shorten(Hashes.of(TypeBit.of(spelling.type()), Hashes.of(spelling.text())));
+  }
+
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   private static String folded(String value) {
     String letters = value.length() > LONGEST_FOLDED ? "" : SearchWords.joined(value);
@@ -70,6 +72,10 @@ final class Terms {
   }
 
   private static long hash(String key, String value) {
-    return Math.max(1, Hashes.of(Hashes.of(key), Hashes.of(value)) & (LIMIT - 1));
+    return shorten(Hashes.of(Hashes.of(key), Hashes.of(value)));
+  }
+
+  private static long shorten(long hash) {
+    return hash >>> (Long.SIZE - BYTES * Byte.SIZE);
   }
 }

@@ -15,19 +15,26 @@ class ReportTest {
   @Test
   void aGiantsHomeHearsOfItsDistinctValuesAndNotOfEachMention() {
     Mail mail = new Mail(0, new Sharding(1), List.of());
-    Report.Outbox outbox = new Report.Outbox(mail);
+    Report.Outbox outbox = new Report.Outbox(mail, new Sharding(1));
     for (int i = 0; i < 100_000; i++) {
       Map<String, String> attrs = Map.of("city", "City " + i % 50);
-      outbox.add(7, new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null), 1);
+      Mention mention = new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null);
+      outbox.add(7, Contribution.joining(mention), true);
     }
     outbox.close();
     List<Packet> sent = mail.close();
 
-    assertThat(sent).singleElement().matches(packet -> packet.bytes().length < 2000);
+    assertThat(sent.stream().mapToInt(packet -> packet.bytes().length).sum()).isLessThan(2000);
     List<Contribution> received = new ArrayList<>();
     new Mail(0, new Sharding(1), sent)
         .byKey(Report.CONTRIBUTIONS, Contribution::readFrom, (entity, all) -> received.addAll(all));
     long city = Terms.of("city", "City 3");
-    assertThat(received.stream().mapToInt(one -> one.terms().get(city)).sum()).isEqualTo(2000);
+    int count = 0;
+    for (Contribution one : received) {
+      for (int i = 0; i < one.terms().length; i++) {
+        count += one.terms()[i] == city ? one.count(i) : 0;
+      }
+    }
+    assertThat(count).isEqualTo(2000);
   }
 }

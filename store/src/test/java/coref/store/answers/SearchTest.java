@@ -162,7 +162,7 @@ class SearchTest {
     add(1, name, Map.of());
     assertThat(corpus.publish().search(new NameQuery(name, null, Map.of(), 1)).join())
         .map(hit -> hit.entity().name())
-        .containsExactly(name.substring(0, Contribution.MAX_SPELLING));
+        .containsExactly(name.substring(0, Spelling.MAX_LENGTH));
   }
 
   private static List<String> typos(String name) {
@@ -209,8 +209,7 @@ class SearchTest {
       corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
     }
     corpus.publish();
-    assertThat(corpus.rowLengths(NamesakeList.LISTS)).hasSize(2);
-    assertThat(corpus.rowLengths(NameIndex.TABLE)).hasSize(4);
+    assertThat(corpus.rowLengths(NamesakeList.HEADS)).hasSize(1);
   }
 
   @Test
@@ -225,13 +224,35 @@ class SearchTest {
   }
 
   @Test
-  void aNameAndItsUsualVariantsTakeOneRequestForEachWord() {
+  void similarNamesAreSoughtOnlyOnRequestOrIfNobodyHasTheVeryName() {
     List<String> names = List.of("Maria Okafor", "OKAFOR, Maria A.", "M. Okafor", "Mria Okafor");
     for (int i = 0; i < names.size(); i++) {
-      add(i, names.get(i), Map.of());
+      add(i, names.get(i), Map.of("n", "" + i));
     }
-    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of())).hasSize(names.size());
+    SnapshotReader reader = corpus.publish();
+    assertThat(reader.search(new NameQuery("Maria Okafor", null, Map.of(), 10)).join()).hasSize(1);
     assertThat(corpus.requests).isEqualTo(2);
+    assertThat(ids(reader, "Maria Okafor", null, Map.of())).hasSize(names.size());
+    assertThat(reader.search(new NameQuery("Maria Okafor", null, Map.of("n", "3"), 10)).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Mria Okafor");
+  }
+
+  @Test
+  void findsANameWithAnyOneTypoUnderAWordThatIsTooCommonToScan() {
+    for (int i = 0; i < 3000; i++) {
+      add(2, "b" + i + " Okafor", Map.of());
+    }
+    List<String> given = List.of("maria", "wei", "yu");
+    given.forEach(name -> add(1, name + " okafor", Map.of()));
+    SnapshotReader reader = corpus.publish();
+    for (String name : given) {
+      for (String typo : typos(name)) {
+        if (typo.length() > 1) {
+          assertThat(ids(reader, typo + " okafor", null, Map.of())).as(typo).contains(entity(1));
+        }
+      }
+    }
   }
 
   @Test
@@ -289,14 +310,16 @@ class SearchTest {
     repeat(4, 777, "Wei Wang");
     SnapshotReader reader = corpus.publish();
     for (Table table :
-        List.of(EntityProfile.TABLE, NamesakeList.TABLE, NameIndex.TABLE, Multiset.BRANCHES)) {
+        List.of(EntityProfile.TABLE, TermCounts.OVERFLOW, NamesakeList.HEADS, NamesakeList.TAILS)) {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
-    assertThat(corpus.requests).isLessThanOrEqualTo(2 + 10);
+    assertThat(corpus.requests).isLessThanOrEqualTo(1 + 10);
     for (int i : new int[] {1, 20_000, namesakes}) {
       corpus.requests = 0;
-      assertThat(ids(reader, "Wei Wang", PERSON, Map.of("identifier", "id" + i)))
+      Map<String, String> attrs = Map.of("identifier", "id" + i);
+      assertThat(reader.search(new NameQuery("Wei Wang", PERSON, attrs, 10)).join())
+          .map(hit -> Ids.parse(hit.entity().id()))
           .containsExactly(entity(i));
       assertThat(corpus.requests).isLessThan(20);
       assertThat(ids(reader, "Giant Holdings 4000", null, Map.of("address", i + " high st")))
@@ -304,15 +327,15 @@ class SearchTest {
     }
   }
 
-  /** The list is short, then long, then inverted, and at last gone. */
+  /** The list is short, then long, then indexed, and at last gone. */
   @Test
   void narrowsAHotNameAsBruteForceDoesWhileItsEntitiesComeAndGo() {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     Random random = new Random(seed);
-    for (int entities : new int[] {5, 300, 3 * NamesakeList.INVERTED_FROM, 4000, 40}) {
+    for (int entities : new int[] {5, 300, 6000, 4000, 40}) {
       for (int i = 0; i < entities; i++) {
-        // Entity 0 outgrows its digest, and entity 1 has too many spellings for one.
+        // Entities 0 and 1 outgrow their profiles, and entity 1 has values under other names.
         int entity = i % 3 == 0 ? random.nextInt(2) : random.nextInt(entities);
         String name = entity == 1 && i % 2 == 0 ? "Alias " + i : "Wei Wang";
         Map<String, String> attrs =
@@ -327,9 +350,9 @@ class SearchTest {
       corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(0));
     }
     corpus.publish();
-    for (Table table : List.of(NamesakeList.TABLE, NamesakeList.LISTS, TermIndex.TABLE)) {
-      assertThat(corpus.rowLengths(table)).isEmpty();
-    }
+    assertThat(corpus.rowLengths(NamesakeList.HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(NamesakeList.TAILS)).isEmpty();
+    assertThat(corpus.rowLengths(TermCounts.OVERFLOW)).isEmpty();
   }
 
   private void checkNarrowing(SnapshotReader reader, Random random) {
@@ -385,8 +408,8 @@ class SearchTest {
       SnapshotReader reader = large.publish();
       for (int shard = 0; shard < large.workers.sharding().shards(); shard++) {
         List<Long> keys = new ArrayList<>();
-        large.workers.rows(shard).scan(NameIndex.TABLE, (key, row) -> keys.add(key));
-        assertThat(keys).as("of the 100 rows of the word").hasSizeLessThan(50);
+        large.workers.rows(shard).scan(Lexicon.TABLE, (key, row) -> keys.add(key));
+        assertThat(keys).as("of the 50 rows of the word").hasSizeLessThan(25);
       }
       for (int i = 16; i < 800; i += 16) {
         assertThat(ids(reader, "Xcme" + i / 16 * 111 + " Services", null, Map.of("n", "" + i)))
@@ -412,7 +435,7 @@ class SearchTest {
 
   private static List<Long> ids(
       SnapshotReader reader, String name, Mention.Type type, Map<String, String> attrs) {
-    return reader.search(new NameQuery(name, type, attrs, 10)).join().stream()
+    return reader.search(new NameQuery(name, type, attrs, 10, true)).join().stream()
         .map(hit -> Ids.parse(hit.entity().id()))
         .toList();
   }

@@ -62,15 +62,18 @@ class SnapshotReaderTest {
       expected.forEach((id, members) -> checkEntity(reader, id, members, 1 + random.nextInt(60)));
       for (String name : NAMES) {
         checkSearch(
-            reader, expected, new NameQuery(name, type(random), Map.of(), 1 + random.nextInt(20)));
+            reader,
+            expected,
+            new NameQuery(name, type(random), Map.of(), 1 + random.nextInt(20), true));
         checkSearch(
             reader,
             expected,
-            new NameQuery(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100));
+            new NameQuery(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100, true));
         checkSearch(
             reader,
             expected,
-            new NameQuery(name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100));
+            new NameQuery(
+                name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100, true));
       }
     }
   }
@@ -141,7 +144,7 @@ class SnapshotReaderTest {
         .contains(new Resolved(members.get(0), entity.id(), List.of(), false));
   }
 
-  private static void checkSearch(
+  private void checkSearch(
       SnapshotReader reader, Map<Long, List<Mention>> entities, NameQuery query) {
     Map<String, Integer> scores = new HashMap<>();
     entities.forEach(
@@ -163,6 +166,12 @@ class SnapshotReaderTest {
       assertThat(hit.entity())
           .isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
     }
+    assertThat(hits.stream().map(hit -> hit.entity().id())).doesNotHaveDuplicates();
+    if (!query.attrs().isEmpty()
+        && NAMES.stream().anyMatch(name -> isIndexed(name, query.type()))) {
+      checkNarrowedByIndex(hits, scores, entities, query);
+      return;
+    }
     hits.forEach(
         hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
     assertThat(hits.stream().map(Hit::score))
@@ -172,17 +181,60 @@ class SnapshotReaderTest {
                 .sorted(Comparator.reverseOrder())
                 .limit(query.limit())
                 .toList());
-    assertThat(hits.stream().map(hit -> hit.entity().id())).doesNotHaveDuplicates();
+  }
+
+  private boolean isIndexed(String name, Mention.Type type) {
+    long list = NamesakeList.keyOf(SearchName.of(name), type);
+    return new NamesakeList(corpus.workers.rows(corpus.workers.sharding().shardOf(list)), list)
+        .candidates(NamesakeList.START, new long[1], 1)
+        .indexed();
+  }
+
+  /** No hit is wrong, and each mention that matches by itself brings its entity. */
+  private static void checkNarrowedByIndex(
+      List<Hit> hits,
+      Map<String, Integer> best,
+      Map<Long, List<Mention>> entities,
+      NameQuery query) {
+    Map<String, Integer> found = new HashMap<>();
+    hits.forEach(hit -> found.put(hit.entity().id(), hit.score()));
+    found.forEach((id, score) -> assertThat(best.get(id)).isGreaterThanOrEqualTo(score));
+    entities.forEach(
+        (id, members) -> {
+          for (Mention member : members) {
+            if (member.type() == query.type()
+                && member.attrs().entrySet().containsAll(query.attrs().entrySet())) {
+              assertThat(found.getOrDefault(Ids.format(id), SearchName.NO_MATCH))
+                  .isGreaterThanOrEqualTo(
+                      SearchName.of(query.name()).score(SearchName.of(member.name())));
+            }
+          }
+        });
   }
 
   @Test
-  void aNameThatNoMentionHasAnyMoreLeavesNoRows() {
+  void aNameThatNoMentionHasAnyMoreIsNotFound() {
     corpus.put(person("a", "Maria Ada Okafor"), entity(1));
     corpus.publish();
     corpus.put(person("a", "Ivan Petrov"), entity(1));
+    SnapshotReader reader = corpus.publish();
+    for (String name : List.of("Maria Ada Okafor", "Maria Okafor")) {
+      assertThat(reader.search(new NameQuery(name, null, Map.of(), 10)).join()).isEmpty();
+    }
+    assertThat(corpus.rowLengths(NamesakeList.HEADS)).hasSize(1);
+  }
+
+  @Test
+  void anEntityHasANameWhenAllMentionsWithTheShownOneHaveLeft() {
+    move(entity(1), "a", "b");
+    corpus.put(person("c", "M. Okafor"), entity(1));
     corpus.publish();
-    assertThat(corpus.rowLengths(CardCopies.TABLE)).hasSize(1);
-    assertThat(corpus.rowLengths(NameIndex.TABLE)).hasSize(4);
+    move(entity(2), "a", "b");
+    SnapshotReader reader = corpus.publish();
+    Entity listed = reader.entity(Ids.format(entity(1)), 1, null).join().orElseThrow().entity();
+    assertThat(listed.name()).isEqualTo("M. Okafor");
+    assertThat(reader.search(new NameQuery("M Okafor", null, Map.of(), 10)).join())
+        .containsExactly(new Hit(listed, SearchName.EXACT));
   }
 
   @Test

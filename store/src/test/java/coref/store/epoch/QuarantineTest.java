@@ -153,7 +153,7 @@ final class QuarantineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Dispatch", "Gather", "Describe"})
+  @ValueSource(strings = {"Dispatch", "Gather", "Report"})
   void theMentionAtFaultIsQuarantinedAndJoinsItsEntityWhenTheBugIsMended(String stage)
       throws Exception {
     send(0, 60, id -> false);
