@@ -85,7 +85,7 @@ final class Rehearsal implements Runnable {
   private void askAbout(JsonNode mention) throws IOException {
     JsonNode found = get("mentions/" + encode(mention.path("id").asText()));
     get("entities/" + found.path("entity").asText() + "?limit=10");
-    get("search?name=" + encode(mention.path("name").asText()));
+    get("search?similar=true&name=" + encode(mention.path("name").asText()));
   }
 
   private JsonNode get(String path) throws IOException {
