@@ -42,7 +42,8 @@ class RehearsalTest {
   @Test
   void aQuietServerIsAskedEachKindOfQuestion() throws IOException {
     assertThat(asked(() -> 0))
-        .containsExactly("/v1/mentions/f%231", "/v1/entities/e1?limit=10", "/v1/search?name=Ada");
+        .containsExactly(
+            "/v1/mentions/f%231", "/v1/entities/e1?limit=10", "/v1/search?similar=true&name=Ada");
   }
 
   @Test
