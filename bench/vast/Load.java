@@ -50,22 +50,37 @@ public final class Load {
     try (Resolver resolver = new Resolver(SHARDS, THREADS, Settings.STANDARD, model);
         PrintStream misses = new PrintStream(System.getProperty("misses", "/dev/null"), "UTF-8")) {
       load(resolver, lines);
-      Map<String, Double> causes = new TreeMap<>();
-      SearchLossMeter meter = new SearchLossMeter(model, miss -> {
-        String cause = cause(miss, resolver);
-        causes.merge(cause, miss.lost(), Double::sum);
-        misses.printf("%n%s; gain %d, lost %.1f%n", cause, miss.gain() / Model.NAT, miss.lost());
-        print("< ", miss.one(), misses);
-        print("> ", miss.other(), misses);
-      });
-      var loss = FileLoss.measure(
-          meter,
-          TruthSample.of(new AssignmentFile(folder.resolve("truth.tsv")), DRAWN),
-          to -> resolver.forEachAssignment((id, entity) -> to.accept(id, Long.toString(entity))),
-          to -> lines.forEach(line -> to.accept(parse(line))));
-      System.out.println(loss.describe());
-      causes.forEach((cause, lost) -> System.out.printf("  %.4f %s%n", lost / loss.mentions(), cause));
+      report(resolver, folder, lines, misses);
+      for (int pass = 1; pass <= Integer.getInteger("idle", 0); pass++) {
+        long cpu = workersCpu();
+        long before = resolver.resolution().score();
+        long gain = resolver.searchAgain(pass, Integer.getInteger("slices", 4)).score() - before;
+        System.out.printf(
+            "Idle pass %d: %,d nats, %.0f us of CPU for each mention%n",
+            pass, gain / Model.NAT, (workersCpu() - cpu) / 1e3 / lines.size());
+        report(resolver, folder, lines, misses);
+      }
     }
+  }
+
+  private static void report(Resolver resolver, Path folder, List<byte[]> lines, PrintStream misses)
+      throws IOException {
+    Model model = resolver.model();
+    Map<String, Double> causes = new TreeMap<>();
+    SearchLossMeter meter = new SearchLossMeter(model, miss -> {
+      String cause = cause(miss, resolver);
+      causes.merge(cause, miss.lost(), Double::sum);
+      misses.printf("%n%s; gain %d, lost %.1f%n", cause, miss.gain() / Model.NAT, miss.lost());
+      print("< ", miss.one(), misses);
+      print("> ", miss.other(), misses);
+    });
+    var loss = FileLoss.measure(
+        meter,
+        TruthSample.of(new AssignmentFile(folder.resolve("truth.tsv")), DRAWN),
+        to -> resolver.forEachAssignment((id, entity) -> to.accept(id, Long.toString(entity))),
+        to -> lines.forEach(line -> to.accept(parse(line))));
+    System.out.println(loss.describe());
+    causes.forEach((cause, lost) -> System.out.printf("  %.4f %s%n", lost / loss.mentions(), cause));
   }
 
   private static void load(Resolver resolver, List<byte[]> lines) {

@@ -181,6 +181,8 @@ final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     log("starting " + nodes + " nodes in " + folder);
     LocalCluster cluster = new LocalCluster(folder);
+    // A day has to pass without it, and it would run up the CPU time between days.
+    nodeOptions.settings.putIfAbsent("idle-search", "off");
     LocalCluster.Plan plan = nodeOptions.plan(nodes, port);
     cluster.plan(plan);
     cleanup.add(cluster::stop);

@@ -10,6 +10,7 @@ import coref.server.gateway.Limits;
 import coref.server.gateway.Listener;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
+import coref.store.epoch.EpochLoop;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -64,6 +65,13 @@ final class ServeCommand implements Callable<Integer> {
       description = "How many mentions may wait for each shard. A small heap lowers it.")
   long backlog = Limits.DEFAULT.backlogPerShard();
 
+  @Option(
+      names = "--idle-search",
+      paramLabel = "SECONDS|off",
+      description =
+          "How long nothing has to arrive before the search goes over old entities again.")
+  String idleSearch = EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Listener listener = new Listener(host, port, certificate, key);
@@ -103,7 +111,8 @@ final class ServeCommand implements Callable<Integer> {
         shards,
         threads,
         Duration.ofSeconds(retention),
-        Limits.DEFAULT.withBacklogPerShard(backlog));
+        Limits.DEFAULT.withBacklogPerShard(backlog),
+        EpochLoop.Settings.parseIdleDelay(idleSearch));
   }
 
   private static String tokenIn(Path file) throws IOException {

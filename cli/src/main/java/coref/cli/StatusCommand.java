@@ -66,6 +66,7 @@ final class StatusCommand implements Callable<Integer> {
     row(out, "score", snapshot.path("score").asText());
     String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";
     row(out, "model", snapshot.path("model").asText("none yet") + refit);
+    row(out, "idle search", describeIdleSearch(status.path("idle_search")));
     row(out, "conflicts", snapshot.path("conflicts").asText());
     row(out, "waiting", status.path("waiting") + " mentions, of those sent to this node");
     row(out, "shards", snapshot.path("shards").asText());
@@ -94,6 +95,20 @@ final class StatusCommand implements Callable<Integer> {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
       status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));
     }
+  }
+
+  private static String describeIdleSearch(JsonNode idle) {
+    if (idle.path("pass").asLong() == 0) {
+      return "has not run";
+    }
+    return "pass %s, %s of %s slices done%s; gained %s in %s epochs"
+        .formatted(
+            idle.path("pass"),
+            idle.path("slices_done"),
+            idle.path("slices"),
+            idle.path("converged").asBoolean() ? ", converged" : "",
+            idle.path("gain"),
+            idle.path("epochs"));
   }
 
   private static void printLost(JsonNode lost, PrintWriter out) {

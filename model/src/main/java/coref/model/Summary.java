@@ -384,6 +384,11 @@ public final class Summary {
     return keySource().furtherKey();
   }
 
+  /** Hashes of its name, birth date and heaviest values: what tells it from others with its key. */
+  public int[] valueHashes() {
+    return keySource().valueHashes();
+  }
+
   private Keys keySource() {
     return new Keys(
         weights,

@@ -45,6 +45,16 @@ public interface EpochPointer {
    */
   void record(Attempts attempts) throws IOException, DeposedException;
 
+  /** How far the idle search had come when it last said so. It may lag. */
+  IdleProgress idleProgress() throws IOException;
+
+  /**
+   * Replaces the record of the idle search.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(IdleProgress progress) throws IOException, DeposedException;
+
   /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
   Damage damage() throws IOException;
 

@@ -76,7 +76,8 @@ final class Term {
                 BURST_WINDOW,
                 Settings.STANDARD
                     .withFullMentions(node.backlogPerShard())
-                    .withTaskBytes(SparkDriver.taskBytes(node))));
+                    .withTaskBytes(SparkDriver.taskBytes(node)),
+                node.idleDelay()));
   }
 
   private static Duration retention(NodeConfig node) {

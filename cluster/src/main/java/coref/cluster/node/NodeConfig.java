@@ -1,5 +1,8 @@
 package coref.cluster.node;
 
+import static coref.store.epoch.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+import static coref.store.epoch.EpochLoop.Settings.parseIdleDelay;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.BadInputException;
@@ -56,6 +59,7 @@ public record NodeConfig(
           "The seeds are %s; name at least %d different nodes, since each mention is kept on %d. For one process, use `coref serve`."
               .formatted(seeds, COPIES, COPIES));
     }
+    parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     seeds = List.copyOf(seeds);
     settings = Map.copyOf(settings);
   }
@@ -118,6 +122,11 @@ public record NodeConfig(
    */
   public int slack() {
     return Math.max(1, Math.min(shards / SHARDS_PER_SLACK, MOST_SLACK));
+  }
+
+  /** How long the cluster is idle before the idle search runs; null if that is switched off. */
+  public Duration idleDelay() {
+    return parseIdleDelay(setting("idle-search").orElse(DEFAULT_IDLE_DELAY));
   }
 
   public Optional<String> setting(String name) {

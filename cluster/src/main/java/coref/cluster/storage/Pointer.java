@@ -13,6 +13,7 @@ record Pointer(long epoch, long oldest, boolean moving) {
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
   static final String ATTEMPTS = "/coref/attempts";
+  static final String IDLE_SEARCH = "/coref/idle-search";
   static final String RETRIES = "/coref/retries";
   static final String DAMAGE = "/coref/damage";
   static final String CONSENT = "/coref/consent";

@@ -4,6 +4,7 @@ import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Attempts;
 import coref.store.Damage;
 import coref.store.EpochPointer;
+import coref.store.IdleProgress;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -122,6 +123,16 @@ final class ZooKeeperPointer implements EpochPointer {
   @Override
   public void record(Attempts attempts) throws IOException, DeposedException {
     writeAsLeader(Pointer.ATTEMPTS, attempts.toBytes());
+  }
+
+  @Override
+  public IdleProgress idleProgress() throws IOException {
+    return read(Pointer.IDLE_SEARCH).map(IdleProgress::fromBytes).orElse(IdleProgress.NONE);
+  }
+
+  @Override
+  public void record(IdleProgress progress) throws IOException, DeposedException {
+    writeAsLeader(Pointer.IDLE_SEARCH, progress.toBytes());
   }
 
   @Override

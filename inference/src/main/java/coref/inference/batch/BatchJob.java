@@ -1,11 +1,13 @@
 package coref.inference.batch;
 
 import coref.inference.rounds.Distributor;
+import coref.inference.rounds.IdleSearch;
 import coref.inference.rounds.Models;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.stage.BatchWorkers;
 import coref.inference.stage.Pipeline;
@@ -17,6 +19,7 @@ import coref.model.Model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 
@@ -29,6 +32,7 @@ public class BatchJob {
 
   private final BatchWorkers workers;
   private final Models models;
+  private final Settings settings;
   private final Distributor distributor;
   private final Tally totals = new Tally();
   private final List<Tally> rounds = new ArrayList<>();
@@ -39,6 +43,7 @@ public class BatchJob {
   public BatchJob(BatchWorkers workers, Models models, Settings settings, Model model) {
     this.workers = workers;
     this.models = models;
+    this.settings = settings;
     // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
     distributor = new Distributor(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
   }
@@ -73,6 +78,19 @@ public class BatchJob {
 
   /** One epoch. */
   public Resolution advance(Source source, boolean refit) {
+    return epoch(pipeline -> distributor.advance(pipeline, resolution, source, refit));
+  }
+
+  /** One pass of the {@link IdleSearch}, in so many epochs. */
+  public Resolution searchAgain(long pass, int slices) {
+    for (int index = 0; index < slices; index++) {
+      Slice slice = new Slice(index, slices);
+      epoch(pipeline -> IdleSearch.run(pipeline, models, settings, resolution, pass, slice));
+    }
+    return resolution;
+  }
+
+  private Resolution epoch(Function<Pipeline, Distributor.Outcome> stages) {
     Workers observed =
         new Workers() {
           @Override
@@ -86,7 +104,7 @@ public class BatchJob {
           }
         };
     Pipeline pipeline = new Pipeline(observed);
-    Distributor.Outcome outcome = distributor.advance(pipeline, resolution, source, refit);
+    Distributor.Outcome outcome = stages.apply(pipeline);
     pipeline.flush();
     workers.endEpoch();
     totals.add(outcome.totals());

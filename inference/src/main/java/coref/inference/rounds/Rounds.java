@@ -48,6 +48,25 @@ final class Rounds {
     return search.rounds;
   }
 
+  /**
+   * One round, which carries nothing over, on the {@link Pair}s that two stages find. The first may
+   * sample entities too.
+   */
+  static List<Tally> once(Pipeline workers, Context context, Stage first, Stage second) {
+    Rounds search = new Rounds(workers, context);
+    search.rounds.add(new Tally());
+    search.run(first);
+    search.run(new Probe(context, true).then(second));
+    search.beginRound();
+    search.run(new Offer(search.context));
+    if (search.run(new Score(search.context)).get(Counts.EDGES) > 0) {
+      search.run(new Place(search.context));
+      search.run(new Own(search.context));
+      search.end();
+    }
+    return search.rounds;
+  }
+
   private void followEdges() {
     while (true) {
       if (!isWorthwhile()) {

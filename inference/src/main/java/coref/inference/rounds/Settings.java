@@ -83,6 +83,10 @@ public record Settings(
     return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
+  public Settings withTactics(Tactics tactics) {
+    return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+
   public Settings withSeed(long seed) {
     return new Settings(seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }

@@ -64,6 +64,25 @@ public record Resolution(
     return with(new Quarantine(quarantine.mentions, quarantine.mentions, requests));
   }
 
+  /** After an epoch that did nothing but move mentions between entities. */
+  public Resolution afterMoves(long gain, long entitiesMade) {
+    return new Resolution(
+        epoch + 1,
+        mentions,
+        entities + entitiesMade,
+        score + gain,
+        conflicts,
+        model,
+        generation,
+        restless,
+        refit,
+        mentionsWhenSettled,
+        companies,
+        decisions,
+        contradicted,
+        quarantine);
+  }
+
   public Resolution with(Quarantine quarantine) {
     return new Resolution(
         epoch,

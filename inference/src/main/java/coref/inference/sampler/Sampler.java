@@ -24,6 +24,9 @@ public final class Sampler {
    */
   private static final int WORK_PER_MENTION = 400;
 
+  /** In mentions. Sweeps over large sealed parts are dear, and hardly ever move them. */
+  private static final int MAX_REHEATED = 4096;
+
   private final OwnedEntities entities;
   private final Tactics tactics;
   private final Effort effort;
@@ -111,13 +114,28 @@ public final class Sampler {
   }
 
   /**
-   * Makes moves that raise the score, until nothing that changed has one or the budget is spent.
+   * Makes moves that raise the score, until nothing that changed has one or the budget is spent. If
+   * the tactics say so it then anneals, to get past moves that lose on the way to one that gains,
+   * and undoes whatever does not end with a higher score.
    */
   public void settle() {
-    long budget = effort.work();
+    long size = 0;
     for (int part = 0; part < entities.parts(); part++) {
-      budget += WORK_PER_MENTION * entities.part(part).size();
+      size += entities.part(part).size();
     }
+    climb(size);
+    if (tactics.reheats() && entities.parts() > 2 && size <= MAX_REHEATED) {
+      Checkpoint checkpoint = new Checkpoint(entities);
+      for (int left = tactics.sweeps(); left > 0; left--) {
+        sweep(temperature(left));
+      }
+      climb(size);
+      gained += checkpoint.undoLosses();
+    }
+  }
+
+  private void climb(long size) {
+    long budget = effort.work() + WORK_PER_MENTION * size;
     while (effort.work() < budget && proposeFromAgenda()) {
       decide(0);
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,40 @@ final class SamplerTest {
     sampler.reconsiderAll();
     sampler.settle();
     assertThat(entities.partition().stream().filter(entity -> entity.length >= 10)).hasSize(6);
+  }
+
+  @Test
+  void reheatingGainsWhereGreedyMovesCannotAndChangesNothingElse() {
+    // Namesakes whose values agree and conflict at random make many local optima.
+    List<Mention> mentions = new ArrayList<>();
+    SplittableRandom random = new SplittableRandom(1);
+    while (mentions.size() < 300) {
+      mentions.add(
+          maria(
+              Map.of(
+                  "birth_date", (1920 + random.nextInt(40)) + "-04-14",
+                  "identifier", Integer.toString(10_000_000 + 1_111_111 * random.nextInt(40)),
+                  "address", "street" + random.nextInt(40))));
+    }
+    OwnedEntities entities = singletons(mentions);
+    for (long before = -1, seed = 0; entities.score() > before; seed++) {
+      before = entities.score();
+      Sampler greedy = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+      greedy.reconsiderAll();
+      greedy.settle();
+    }
+    long stuck = entities.score();
+    Tactics hot = new Tactics(true, true, 6, 5, true);
+    for (int seed = 0; seed < 10; seed++) {
+      long before = entities.score();
+      List<int[]> partition = entities.partition();
+      new Sampler(entities, hot, seed, new Effort()).settle();
+      assertThat(entities.score()).isEqualTo(score(entities.partition(), mentions));
+      if (entities.score() <= before) {
+        assertThat(entities.partition()).containsExactlyElementsOf(partition);
+      }
+    }
+    assertThat(entities.score()).isGreaterThan(stuck);
   }
 
   /**

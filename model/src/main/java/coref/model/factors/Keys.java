@@ -1,6 +1,7 @@
 package coref.model.factors;
 
 import coref.model.Hashes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
@@ -25,6 +26,8 @@ public record Keys(
 
   /** In a vast corpus fewer of a name's keys are of use, and further values take their place. */
   private static final int MOST_TOKENS = 8;
+
+  private static final int HASHED_TOKENS = 16;
 
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
@@ -58,6 +61,17 @@ public record Keys(
     }
     int[] tokens = circumstances.heaviest(1);
     return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
+  }
+
+  /** Hashes of the values that keys are made from, each by itself however common it is. */
+  public int[] valueHashes() {
+    IntArrayList hashes = new IntArrayList(circumstances.heaviest(HASHED_TOKENS));
+    hashes.add(Long.hashCode(nameKey()));
+    if (birthDate != null) {
+      hashes.add(Long.hashCode(birthDate.code()));
+      hashes.add(Long.hashCode(furtherKey()));
+    }
+    return hashes.toIntArray();
   }
 
   /** The most useful first. */

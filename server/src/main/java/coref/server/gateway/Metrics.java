@@ -3,6 +3,7 @@ package coref.server.gateway;
 import coref.inference.rows.Resolution;
 import coref.store.Attempts;
 import coref.store.Damage;
+import coref.store.IdleProgress;
 import coref.store.Manifest;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -57,6 +58,7 @@ final class Metrics {
           .register(registry);
 
   private volatile Damage damage = Damage.NONE;
+  private volatile IdleProgress idle = IdleProgress.NONE;
   private volatile Attempts attempts = Attempts.NONE;
 
   void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
@@ -100,6 +102,11 @@ final class Metrics {
               }
             })
         .register(registry);
+    gauge(
+        "idle_search_passes",
+        "Passes of the idle search over the corpus, with the fraction of one under way",
+        () -> idle.passesDone());
+    gauge("idle_search_gain", "What it has added to the score", () -> idle.gain());
     gauge("epoch_seconds", "How long it took", () -> snapshot.get().report().millis() / 1e3);
     gauge(
         "published_timestamp_seconds",
@@ -127,7 +134,8 @@ final class Metrics {
         .register(registry);
   }
 
-  void saw(Attempts latest, Damage found) {
+  void saw(Attempts latest, Damage found, IdleProgress progress) {
+    idle = progress;
     damage = found;
     attempts = latest;
   }

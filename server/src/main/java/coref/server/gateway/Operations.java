@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
 import coref.store.EpochPointer;
+import coref.store.IdleProgress;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -96,7 +97,7 @@ final class Operations {
         .call(
             () -> {
               EpochPointer pointer = deployment.storage().pointer();
-              metrics.saw(pointer.attempts(), pointer.damage());
+              metrics.saw(pointer.attempts(), pointer.damage(), pointer.idleProgress());
               return null;
             })
         .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
@@ -110,6 +111,7 @@ final class Operations {
   private Reply status(Manifest snapshot, Map<String, Object> description) throws IOException {
     EpochHealth health = epochHealth(snapshot);
     var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
+    IdleProgress idle = deployment.storage().pointer().idleProgress();
     return Reply.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
@@ -117,6 +119,14 @@ final class Operations {
           json.writeEndObject();
           json.writeObjectField("epochs", health);
           json.writeObjectField("lost", lost);
+          json.writeObjectFieldStart("idle_search");
+          json.writeBooleanField("converged", !idle.hasWork(snapshot.resolution().score()));
+          json.writeNumberField("pass", idle.pass());
+          json.writeNumberField("slices_done", idle.slice());
+          json.writeNumberField("slices", idle.slices());
+          json.writeNumberField("gain", idle.gain());
+          json.writeNumberField("epochs", idle.epochs());
+          json.writeEndObject();
           json.writeNumberField("waiting", ingest.waiting(snapshot));
           json.writeStringField("format", snapshot.provenance().format().label());
           json.writeBooleanField("upgrading", snapshot.needsUpgrade());

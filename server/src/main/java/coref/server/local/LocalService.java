@@ -36,10 +36,12 @@ public final class LocalService implements AutoCloseable {
    * @param shards how many a new folder gets
    * @param threads how many sample at once
    * @param retention how long a snapshot is kept after the next
+   * @param idleDelay how long the service is idle before the idle search runs; null for never
    */
-  public record Settings(int shards, int threads, Duration retention, Limits limits) {
+  public record Settings(
+      int shards, int threads, Duration retention, Limits limits, Duration idleDelay) {
     public static final Settings DEFAULT =
-        new Settings(8, Pool.CORES, EpochLoop.Settings.DEFAULT.retention(), Limits.DEFAULT);
+        new Settings(8, Pool.CORES, EpochLoop.Settings.DEFAULT.retention(), Limits.DEFAULT, null);
   }
 
   private final Closer parts = Closer.create();
@@ -86,7 +88,8 @@ public final class LocalService implements AutoCloseable {
                 Duration.ZERO,
                 STANDARD
                     .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
-                    .withTaskBytes(taskBytes(shards.size()))));
+                    .withTaskBytes(taskBytes(shards.size())),
+                settings.idleDelay));
     parts.register(epochs::close);
 
     Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);

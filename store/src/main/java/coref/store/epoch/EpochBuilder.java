@@ -5,12 +5,14 @@ import static java.util.stream.Collectors.toCollection;
 
 import coref.inference.rounds.Distributor;
 import coref.inference.rounds.Distributor.Outcome;
+import coref.inference.rounds.IdleSearch;
 import coref.inference.rounds.Models;
 import coref.inference.rounds.Recovery;
 import coref.inference.rounds.Recovery.Action;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.stage.KeyRange;
 import coref.inference.stage.Mail;
@@ -18,20 +20,25 @@ import coref.inference.stage.Pipeline;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
 import coref.store.Cut;
 import coref.store.EpochReport;
 import coref.store.EpochReport.StageReport;
+import coref.store.IdleProgress;
 import coref.store.Manifest;
 import coref.store.Segment;
 import coref.store.Share;
 import coref.store.answers.Directory;
 import coref.store.answers.Pass;
 import coref.store.compaction.Compactor;
+import coref.store.epoch.PreemptibleWorkers.Urgency;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -123,6 +130,21 @@ final class EpochBuilder {
     }
   }
 
+  /**
+   * The snapshot after the next slice of the idle search, or nothing if that gains too little.
+   *
+   * @param sliceBytes about how much the slice sends to each shard
+   * @throws PreemptibleWorkers.PreemptedException if other work came first. Nothing was written
+   */
+  Optional<Manifest> buildIdle(
+      Manifest base, Cut cut, IdleProgress progress, long sliceBytes, Urgency urgency)
+      throws IOException {
+    Attempt attempt = new Attempt(base, cut, base.refitRequests(), false);
+    Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, urgency);
+    next.ifPresent(built -> rations.built(ration, built.report().bytesWritten() > 0));
+    return next;
+  }
+
   AttemptLog attempts() {
     return attempts;
   }
@@ -160,6 +182,36 @@ final class EpochBuilder {
           .run(
               search.passes(mentions, base.sharding().shards()),
               built.resolution().quarantine().pending() > 0);
+      return finish(start);
+    }
+
+    Optional<Manifest> buildIdle(IdleProgress progress, long sliceBytes, Urgency urgency)
+        throws IOException {
+      long start = System.nanoTime();
+      try (EpochWorkers workers = factory.begin(built, 0)) {
+        AtomicBoolean writing = new AtomicBoolean();
+        Workers yielding =
+            new PreemptibleWorkers(workers, () -> !writing.get() && urgency.isWorkWaiting());
+        Pipeline pipeline = new Pipeline(new BoundedWorkers(yielding, search.taskBytes()));
+        ration = rations.draw(pipeline, built, 0);
+        if (ration.slack() < Compactor.CRAMPED || ration.mergedBytes() < sliceBytes) {
+          throw new IdleScheduler.NoRoomException();
+        }
+        Resolution before = base.resolution();
+        Slice slice = new Slice(progress.slice(), progress.slices());
+        Outcome outcome = IdleSearch.run(pipeline, models, search, before, progress.pass(), slice);
+        if (outcome.resolution().score() - before.score() < progress.minGain()) {
+          return Optional.empty();
+        }
+        Directory.update(pipeline, outcome.resolution(), base.epoch() + 1, Pass.of(true, true));
+        // A task that was given up could still be storing blobs under the next epoch's number.
+        writing.set(true);
+        commit(outcome, pipeline, workers);
+      }
+      return Optional.of(finish(start));
+    }
+
+    private Manifest finish(long start) {
       EpochReport report =
           new EpochReport(
               NANOSECONDS.toMillis(System.nanoTime() - start),
@@ -193,13 +245,18 @@ final class EpochBuilder {
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         Pipeline pipeline = new Pipeline(new BoundedWorkers(workers, taskBytes));
         Outcome outcome = resolve(pipeline, Pass.of(first, last), taken, refit);
-        Tally written = write(pipeline, ration.mergedBytes());
-        built = assemble(outcome, written, pipeline, workers.reports());
-        first = false;
-        totals.add(outcome.totals());
-        written.sums().forEach(totals::add);
-        totals.add(PASSES, 1);
+        commit(outcome, pipeline, workers);
       }
+    }
+
+    /** Writes the segments of a pass, on which the next builds. */
+    private void commit(Outcome outcome, Pipeline pipeline, EpochWorkers workers) {
+      Tally written = write(pipeline, ration.mergedBytes());
+      built = assemble(outcome, written, pipeline, workers.reports());
+      first = false;
+      totals.add(outcome.totals());
+      written.sums().forEach(totals::add);
+      totals.add(PASSES, 1);
     }
 
     @Override

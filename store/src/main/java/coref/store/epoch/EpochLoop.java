@@ -2,6 +2,7 @@ package coref.store.epoch;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.model.BadInputException;
 import coref.store.Cut;
 import coref.store.Damage;
 import coref.store.EpochPointer.DeposedException;
@@ -40,18 +41,33 @@ public final class EpochLoop implements AutoCloseable {
    * @param burstWindow how often the log is looked at while a burst may be arriving; zero where
    *     epochs are cheap
    * @param search how each epoch searches, and how much of a refit it takes on
+   * @param idleDelay how long there has to be no other work before the idle search runs; null if it
+   *     is switched off
    */
   public record Settings(
       Duration retention,
       Duration idlePoll,
       Duration burstWindow,
-      coref.inference.rounds.Settings search) {
+      coref.inference.rounds.Settings search,
+      Duration idleDelay) {
+    /** The idle delay of a service, as {@link #parseIdleDelay} takes it. */
+    public static final String DEFAULT_IDLE_DELAY = "30";
+
     public static final Settings DEFAULT =
         new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
 
-    /** With the standard search. */
+    /** With the standard search, and no idle search. */
     public Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
-      this(retention, idlePoll, burstWindow, coref.inference.rounds.Settings.STANDARD);
+      this(retention, idlePoll, burstWindow, coref.inference.rounds.Settings.STANDARD, null);
+    }
+
+    /** From a number of seconds, or null from "off". */
+    public static Duration parseIdleDelay(String text) {
+      if (!text.matches("off|[0-9]{1,9}")) {
+        throw new BadInputException(
+            "idle-search is \"%s\"; expected a number of seconds, or \"off\".".formatted(text));
+      }
+      return text.equals("off") ? null : Duration.ofSeconds(Long.parseLong(text));
     }
   }
 
@@ -73,6 +89,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Bursts bursts;
   private final AttemptLog attempts;
   private final RetrySchedule retries;
+  private final IdleScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
@@ -99,6 +116,8 @@ public final class EpochLoop implements AutoCloseable {
     this.attempts = builder.attempts();
     this.retries = new RetrySchedule(storage.pointer(), System::nanoTime);
     this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
+    this.idle =
+        new IdleScheduler(storage.pointer(), builder, settings.idleDelay(), settings.search());
   }
 
   /**
@@ -116,9 +135,9 @@ public final class EpochLoop implements AutoCloseable {
       monitor.start();
       while (!closed) {
         try {
-          boolean published = advance(collector, monitor);
+          boolean worked = advance(collector, monitor);
           status = Status.IDLE;
-          if (!published) {
+          if (!worked) {
             awaitWakeUp();
           }
         } catch (IOException | RuntimeException | VirtualMachineError e) {
@@ -139,10 +158,10 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  /** Publishes one epoch, unless there is nothing to do. */
+  /** Publishes one epoch, or else searches an idle slice. Returns false if it did neither. */
   private boolean advance(Collector collector, DamageMonitor monitor)
       throws IOException, DeposedException, InterruptedException {
-    if (status.failuresInARow > 0) {
+    if (idle.takeFailure() || status.failuresInARow > 0) {
       discardAttempts(collector);
     }
     Manifest published = storage.pointer().latest();
@@ -168,7 +187,8 @@ public final class EpochLoop implements AutoCloseable {
         && refitRequests == published.refitRequests()) {
       bursts.idle();
       attempts.idle();
-      return false;
+      status = Status.IDLE;
+      return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
     }
     attempts.running(null);
     Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
@@ -181,6 +201,19 @@ public final class EpochLoop implements AutoCloseable {
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests, beginsLoad);
+    loadAndPublish(next);
+    bursts.published(Duration.ofMillis(next.report().millis()));
+    idle.postpone();
+    return true;
+  }
+
+  private boolean isWorkWaiting(Manifest published) throws IOException {
+    return !LogSource.between(published.cut(), storage.log().cut(published.cut())).isEmpty()
+        || storage.pointer().refitRequests() > published.refitRequests();
+  }
+
+  private void loadAndPublish(Manifest next)
+      throws IOException, DeposedException, InterruptedException {
     loader.load(next);
     LOG.info("epoch {}: publishing", next.epoch());
     publish(next);
@@ -190,8 +223,6 @@ public final class EpochLoop implements AutoCloseable {
         next.report().millis(),
         next.resolution().mentions(),
         next.resolution().entities());
-    bursts.published(Duration.ofMillis(next.report().millis()));
-    return true;
   }
 
   /**

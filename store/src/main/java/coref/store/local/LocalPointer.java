@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.store.Attempts;
 import coref.store.Damage;
 import coref.store.EpochPointer;
+import coref.store.IdleProgress;
 import coref.store.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ final class LocalPointer implements EpochPointer {
   private volatile long oldest;
   private volatile long refitRequests;
   private volatile Attempts attempts = Attempts.NONE;
+  private volatile IdleProgress idleProgress = IdleProgress.NONE;
   private volatile long retryRequests;
   private volatile Damage damage = Damage.NONE;
   private volatile Damage.Consent consent = Damage.Consent.NONE;
@@ -49,6 +51,9 @@ final class LocalPointer implements EpochPointer {
     tickets = readCounter(ticketFile());
     if (Files.exists(attemptsFile())) {
       attempts = Attempts.fromBytes(Files.readAllBytes(attemptsFile()));
+    }
+    if (Files.exists(idleFile())) {
+      idleProgress = IdleProgress.fromBytes(Files.readAllBytes(idleFile()));
     }
   }
 
@@ -121,6 +126,17 @@ final class LocalPointer implements EpochPointer {
   }
 
   @Override
+  public IdleProgress idleProgress() {
+    return idleProgress;
+  }
+
+  @Override
+  public void record(IdleProgress next) throws IOException {
+    idleProgress = next;
+    Files.write(idleFile(), next.toBytes());
+  }
+
+  @Override
   public Damage damage() {
     return damage;
   }
@@ -190,6 +206,10 @@ final class LocalPointer implements EpochPointer {
 
   private Path retryFile() {
     return folder.resolve("retry-requests");
+  }
+
+  private Path idleFile() {
+    return folder.resolve("idle-search");
   }
 
   private Path attemptsFile() {
