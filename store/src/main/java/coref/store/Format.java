@@ -15,7 +15,7 @@ import java.io.Serializable;
  * @param words a fingerprint of the normal form under which the directory files names and values
  */
 public record Format(int record, int tables, int model, long words) implements Serializable {
-  private static final int RECORD = 2;
+  private static final int RECORD = 3;
 
   /** Raise it whenever a derived table changes. Nothing else is needed. */
   private static final int TABLES = 2;

@@ -7,43 +7,102 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * Says that a table lacks a key, 99 times in 100, from one cache line.
  *
  * <p>It is a split block Bloom filter (Putze, Sanders and Singler, 2007): a key sets one bit in
- * each of the eight words of its line.
+ * each of the eight words of its line. Where the keys are spread evenly, each line has an equal
+ * range of them. Stages look keys up in ascending order, and so read the filter from front to back
+ * without cache misses. Otherwise the line is chosen by the key's hash.
+ *
+ * @param keysPerLine the width of each line's range, from {@code firstKey} on; or {@link #HASHED}
  */
-final class KeyFilter {
+@SuppressWarnings("ArrayRecordComponent")
+record KeyFilter(int[] words, long firstKey, long keysPerLine) {
   static final int LINE_WORDS = 8;
-  private static final int KEYS_PER_LINE = 24;
+  static final long HASHED = 0;
 
-  private KeyFilter() {}
+  private static final int ENTRIES_PER_LINE = 24;
 
-  /** What stands in a filter for the group of this key. It is negative, and so no key. */
-  static long groupOf(long key) {
+  /** About twice the rate of a hashed filter. */
+  private static final double MAX_FALSE_POSITIVES = 0.03;
+
+  /** For keys that ascend, and for their groups too if the table is grouped. */
+  static KeyFilter of(LongList keys, boolean grouped) {
+    int entries = keys.size();
+    for (int i = 0; grouped && i < keys.size(); i++) {
+      entries += beginsGroup(keys, i) ? 1 : 0;
+    }
+    int lines = entries / ENTRIES_PER_LINE + 1;
+    long first = keys.getLong(0);
+    long span = keys.getLong(keys.size() - 1) - first;
+    if (lines > 1) {
+      KeyFilter ordered = new KeyFilter(new int[lines * LINE_WORDS], first, span / lines + 1);
+      if (ordered.addAll(keys, grouped).falsePositives(keys) <= MAX_FALSE_POSITIVES) {
+        return ordered;
+      }
+    }
+    return new KeyFilter(new int[lines * LINE_WORDS], first, HASHED).addAll(keys, grouped);
+  }
+
+  static boolean inOneGroup(long key, long other) {
+    return groupOf(key) == groupOf(other);
+  }
+
+  private static boolean beginsGroup(LongList keys, int i) {
+    return i == 0 || !inOneGroup(keys.getLong(i), keys.getLong(i - 1));
+  }
+
+  /** What is hashed for the group of this key. It is negative, and so no key. */
+  private static long groupOf(long key) {
     return ~(key >>> Table.GROUP_BITS);
   }
 
-  /** Appends the groups of keys that ascend. */
-  static void addGroups(LongList keys) {
-    for (int i = 0, count = keys.size(); i < count; i++) {
-      if (i == 0 || groupOf(keys.getLong(i)) != groupOf(keys.getLong(i - 1))) {
-        keys.add(groupOf(keys.getLong(i)));
-      }
-    }
+  private long startOfGroup(long key) {
+    return Math.max(firstKey, key >>> Table.GROUP_BITS << Table.GROUP_BITS);
   }
 
-  static int[] build(LongList keys) {
-    int[] words = new int[(keys.size() / KEYS_PER_LINE + 1) * LINE_WORDS];
+  private KeyFilter addAll(LongList keys, boolean grouped) {
     for (int i = 0; i < keys.size(); i++) {
-      long hash = mix(keys.getLong(i));
-      int line = line(words, hash);
-      for (int word = 0; word < LINE_WORDS; word++) {
-        words[line + word] |= bit(hash, word);
+      long key = keys.getLong(i);
+      add(key, mix(key));
+      if (grouped && beginsGroup(keys, i)) {
+        add(startOfGroup(key), mix(groupOf(key)));
       }
     }
-    return words;
+    return this;
   }
 
-  static boolean mayHold(int[] words, long key) {
-    long hash = mix(key);
-    int line = line(words, hash);
+  private void add(long position, long hash) {
+    int line = line(position, hash);
+    for (int word = 0; word < LINE_WORDS; word++) {
+      words[line + word] |= bit(hash, word);
+    }
+  }
+
+  /** The expected rate, if absent keys are spread as these are. */
+  private double falsePositives(LongList keys) {
+    double sum = 0;
+    int samples = 0;
+    for (int i = 0; i < keys.size(); i += ENTRIES_PER_LINE, samples++) {
+      int line = line(keys.getLong(i), 0);
+      double chance = 1;
+      for (int word = 0; word < LINE_WORDS; word++) {
+        chance *= Integer.bitCount(words[line + word]) / (double) Integer.SIZE;
+      }
+      sum += chance;
+    }
+    return sum / samples;
+  }
+
+  /** The key must lie between the table's first and last. */
+  boolean mayHold(long key) {
+    return holds(key, mix(key));
+  }
+
+  /** The same for any key of its group. */
+  boolean mayHoldGroupOf(long key) {
+    return holds(startOfGroup(key), mix(groupOf(key)));
+  }
+
+  private boolean holds(long position, long hash) {
+    int line = line(position, hash);
     int missing = 0;
     for (int word = 0; word < LINE_WORDS; word++) {
       missing |= bit(hash, word) & ~words[line + word];
@@ -58,8 +117,12 @@ final class KeyFilter {
     return value ^ (value >>> 31);
   }
 
-  private static int line(int[] words, long hash) {
-    return (int) (((hash >>> 40) * (words.length / LINE_WORDS)) >>> 24) * LINE_WORDS;
+  private int line(long position, long hash) {
+    long line =
+        keysPerLine == HASHED
+            ? ((hash >>> 40) * (words.length / LINE_WORDS)) >>> 24
+            : (position - firstKey) / keysPerLine;
+    return (int) line * LINE_WORDS;
   }
 
   private static int bit(long hash, int word) {

@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 
 /**
@@ -23,8 +23,9 @@ public final class LayerStack implements Rows {
   private final List<Layer> layers;
   private final long[] stretches;
 
-  /** By table and stretch, newest first. */
-  private final Layer[][][] columns = new Layer[Table.MAX_TABLES][][];
+  /** By table and stretch, newest first. Filled on first use, since a task reads few tables. */
+  private final AtomicReferenceArray<Layer[][]> columns =
+      new AtomicReferenceArray<>(Table.MAX_TABLES);
 
   private final List<Table> tables;
 
@@ -37,21 +38,30 @@ public final class LayerStack implements Rows {
     }
     stretches = starts.toLongArray();
     tables = tablesOf(layers);
-    tables.forEach(table -> columns[table.id()] = columns(table));
   }
 
   /** A newer build may have changed a table's kind, so the newest layer's word counts. */
   private static List<Table> tablesOf(List<Layer> layers) {
-    SortedMap<Integer, Table> byId = new TreeMap<>();
+    Table[] byId = new Table[Table.MAX_TABLES];
     for (Layer layer : layers) {
       for (Table table : layer.tables()) {
-        Table other = byId.put(table.id(), table);
+        Table other = byId[table.id()];
+        byId[table.id()] = table;
         if (other != null && !other.name().equals(table.name())) {
           throw new IllegalStateException("two tables have one id: " + other + " and " + table);
         }
       }
     }
-    return List.copyOf(byId.values());
+    return Arrays.stream(byId).filter(Objects::nonNull).toList();
+  }
+
+  private Layer[] layersOf(Table table, long key) {
+    Layer[][] byStretch = columns.get(table.id());
+    if (byStretch == null) {
+      byStretch = columns(table);
+      columns.set(table.id(), byStretch);
+    }
+    return byStretch[stretchOf(key)];
   }
 
   private Layer[][] columns(Table table) {
@@ -86,8 +96,7 @@ public final class LayerStack implements Rows {
 
   /** The layers that a read of this key may have to ask, newest first. */
   public List<Layer> column(Table table, long key) {
-    Layer[][] byStretch = columns[table.id()];
-    return byStretch == null ? List.of() : List.of(byStretch[stretchOf(key)]);
+    return List.of(layersOf(table, key));
   }
 
   @Override
@@ -117,13 +126,12 @@ public final class LayerStack implements Rows {
 
   /** Null if there is no row. */
   Assembled assemble(Table table, long key) {
-    Layer[][] byStretch = columns[table.id()];
-    if (byStretch == null || key < 0) {
+    if (key < 0) {
       return null;
     }
     byte[] patch = null;
     int pieces = 0;
-    for (Layer layer : byStretch[stretchOf(key)]) {
+    for (Layer layer : layersOf(table, key)) {
       Row found = layer.get(table.id(), key);
       if (found != null) {
         pieces++;

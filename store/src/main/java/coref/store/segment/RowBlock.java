@@ -4,6 +4,8 @@ import static coref.inference.stage.Sharding.SHORT_KEY_ZEROS;
 
 import coref.model.ByteWriter;
 import coref.model.ChunkReader;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -15,6 +17,9 @@ final class RowBlock implements Row {
   private static final int TOMBSTONE = 0;
   private static final int PATCH = 1;
   private static final int FIRST_SIZE = 2;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final int end;
@@ -73,9 +78,9 @@ final class RowBlock implements Row {
     rowStart = rowEnd;
     long gap = varint();
     key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
-    int size = (int) varint();
+    int size = size();
     patch = size == PATCH;
-    size = patch ? (int) varint() : size;
+    size = patch ? size() : size;
     tombstone = size == TOMBSTONE;
     rowEnd = rowStart + Math.max(0, size - FIRST_SIZE);
     if (rowEnd < rowStart || rowEnd > end) {
@@ -102,10 +107,31 @@ final class RowBlock implements Row {
     return new CorruptSegmentException("a row runs over the end of its block");
   }
 
+  /** Without a branch on its length, which would be mispredicted for every other key. */
   private long varint() {
+    if (rowStart + Long.BYTES <= bytes.length) {
+      long word = (long) WORD.get(bytes, rowStart);
+      long stops = ~word & 0x8080_8080_8080_8080L;
+      if (stops != 0) {
+        rowStart += Long.numberOfTrailingZeros(stops) / Byte.SIZE + 1;
+        word &= stops ^ (stops - 1);
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
+      }
+    }
+    return longVarint();
+  }
+
+  /** Most rows are short. */
+  private int size() {
+    return rowStart < end && bytes[rowStart] >= 0 ? bytes[rowStart++] : (int) varint();
+  }
+
+  private long longVarint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      if (rowStart == end) {
+      if (rowStart >= end) {
         throw overrun();
       }
       byte next = bytes[rowStart++];

@@ -14,6 +14,9 @@ import java.util.function.Function;
  * CorruptSegmentException}; none gives a wrong answer.
  */
 public final class SegmentReader implements Layer {
+  /** Its filters are all hashed, and its headers do not say so. */
+  static final int OLDEST_VERSION = 6;
+
   private static final int FOOTER_BYTES = 8;
   private static final int HEADER_BYTES = 12;
 
@@ -22,12 +25,13 @@ public final class SegmentReader implements Layer {
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
   SegmentReader(Bytes bytes) {
-    ByteReader contents = new ByteReader(contents(bytes));
+    int version = version(bytes);
+    ByteReader contents = new ByteReader(contents(bytes, version));
     List<Table> found = new ArrayList<>();
     try {
       cleared = contents.fixed64();
       for (int left = contents.count(); left > 0; left--) {
-        TableHeader header = TableHeader.readFrom(contents);
+        TableHeader header = TableHeader.readFrom(contents, version);
         found.add(header.table());
         readers[header.table().id()] = new TableReader(bytes, header);
       }
@@ -41,24 +45,34 @@ public final class SegmentReader implements Layer {
     return new SegmentReader(Bytes.wrap(segment));
   }
 
-  private static byte[] contents(Bytes bytes) {
+  private static int version(Bytes bytes) {
     ByteReader head = new ByteReader(bytes.copy(0, HEADER_BYTES));
     if (head.fixed64() != SegmentWriter.MAGIC) {
       throw new CorruptSegmentException("it does not begin like a segment");
     }
     int version = head.fixed32();
-    if (version != SegmentWriter.VERSION) {
+    if (version < OLDEST_VERSION || version > SegmentWriter.VERSION) {
       throw new CorruptSegmentException(
-          "its version is " + version + "; this build reads " + SegmentWriter.VERSION);
+          "its version is %d; this build reads %d to %d"
+              .formatted(version, OLDEST_VERSION, SegmentWriter.VERSION));
     }
+    return version;
+  }
+
+  private static byte[] contents(Bytes bytes, int version) {
     long end = bytes.length() - FOOTER_BYTES;
     ByteReader footer = new ByteReader(bytes.copy(end, FOOTER_BYTES));
     int length = footer.fixed32();
     byte[] contents = bytes.copy(end - length, length);
-    if (length == 0 || RowBlock.crc(contents, 0, length) != footer.fixed32()) {
+    if (length == 0 || checksum(contents, version) != footer.fixed32()) {
       throw new CorruptSegmentException("its list of tables fails its check");
     }
     return contents;
+  }
+
+  /** It covers the version too, or one wrong bit could make a file pass for an older one. */
+  static int checksum(byte[] contents, int version) {
+    return RowBlock.crc(contents, 0, contents.length) ^ (version - OLDEST_VERSION);
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   private final Output out;
   private final boolean compressText;
@@ -77,7 +77,7 @@ public final class SegmentWriter {
     headers.forEach(header -> header.writeTo(contents));
     byte[] bytes = contents.toBytes();
     out.write(bytes);
-    out.next().fixed32(bytes.length).fixed32(RowBlock.crc(bytes, 0, bytes.length));
+    out.next().fixed32(bytes.length).fixed32(SegmentReader.checksum(bytes, VERSION));
     return out.finish();
   }
 }

@@ -8,6 +8,7 @@ import coref.model.ByteWriter;
  * Where one table lies in a segment.
  *
  * @param index the offset of the index, which ends with the filter
+ * @param keysPerLine that of the {@link KeyFilter}
  * @param dictionary empty unless the blocks are compressed
  */
 record TableHeader(
@@ -19,6 +20,7 @@ record TableHeader(
     long index,
     int indexBytes,
     int indexChecksum,
+    long keysPerLine,
     byte[] dictionary) {
 
   long bytes() {
@@ -28,16 +30,26 @@ record TableHeader(
   /** With an equal dictionary in place of its own. */
   TableHeader sharing(byte[] equal) {
     return new TableHeader(
-        table, firstKey, lastKey, start, blocks, index, indexBytes, indexChecksum, equal);
+        table,
+        firstKey,
+        lastKey,
+        start,
+        blocks,
+        index,
+        indexBytes,
+        indexChecksum,
+        keysPerLine,
+        equal);
   }
 
   void writeTo(ByteWriter out) {
     out.varint(table.id()).string(table.name()).string(table.kind().name());
     out.varint(firstKey).varint(lastKey).varint(start).varint(blocks);
-    out.varint(index).varint(indexBytes).fixed32(indexChecksum).bytes(dictionary);
+    out.varint(index).varint(indexBytes).fixed32(indexChecksum);
+    out.varint(keysPerLine).bytes(dictionary);
   }
 
-  static TableHeader readFrom(ByteReader in) {
+  static TableHeader readFrom(ByteReader in, int version) {
     Table table = new Table(in.count(), in.string(), Table.Kind.valueOf(in.string()));
     return new TableHeader(
         table,
@@ -48,6 +60,7 @@ record TableHeader(
         in.varint(),
         in.count(),
         in.fixed32(),
+        version > SegmentReader.OLDEST_VERSION ? in.varint() : KeyFilter.HASHED,
         in.bytes());
   }
 }

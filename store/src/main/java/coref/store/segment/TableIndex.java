@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
 final class TableIndex {
   private final long[] lastKeys;
   private final long[] ends;
-  private final int[] filter;
+  private final KeyFilter filter;
   private final double blocksPerKey;
 
   TableIndex(Bytes bytes, TableHeader header) {
@@ -34,8 +34,9 @@ final class TableIndex {
     require(
         ends[header.blocks()] == header.index() && lastKeys[header.blocks()] == header.lastKey(),
         header);
-    filter = new int[in.remaining() / Integer.BYTES];
-    in.asIntBuffer().get(filter);
+    int[] words = new int[in.remaining() / Integer.BYTES];
+    in.asIntBuffer().get(words);
+    filter = new KeyFilter(words, header.firstKey(), header.keysPerLine());
     blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
   }
 
@@ -46,8 +47,8 @@ final class TableIndex {
     }
   }
 
-  boolean mayHold(long key) {
-    return KeyFilter.mayHold(filter, key);
+  KeyFilter filter() {
+    return filter;
   }
 
   long lastKey(int block) {

@@ -78,7 +78,7 @@ final class TableReader {
       return null;
     }
     TableIndex index = index();
-    if (!index.mayHold(key)) {
+    if (!index.filter().mayHold(key)) {
       return null;
     }
     int number = index.find(key);
@@ -221,10 +221,9 @@ final class TableReader {
     }
 
     private boolean lacksGroup() {
-      long group = KeyFilter.groupOf(first);
       return header.table().kind().isGrouped()
-          && group == KeyFilter.groupOf(last)
-          && !index().mayHold(group);
+          && KeyFilter.inOneGroup(first, last)
+          && !index().filter().mayHoldGroupOf(first);
     }
 
     private void enterNext() {

@@ -75,10 +75,8 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
-    if (table.kind().isGrouped()) {
-      KeyFilter.addGroups(keys);
-    }
-    for (int word : KeyFilter.build(keys)) {
+    KeyFilter filter = KeyFilter.of(keys, table.kind().isGrouped());
+    for (int word : filter.words()) {
       index.fixed32(word);
     }
     byte[] bytes = index.toBytes();
@@ -94,6 +92,7 @@ final class TableWriter implements AutoCloseable {
         indexStart,
         bytes.length,
         checksum,
+        filter.keysPerLine(),
         dictionary);
   }
 
