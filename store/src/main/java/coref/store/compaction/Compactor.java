@@ -41,6 +41,9 @@ public final class Compactor {
   /** Disks are cramped if their room is less than this share of what the snapshot takes. */
   public static final double CRAMPED = 0.15;
 
+  /** From this share on, more room is no reason to bear more garbage. */
+  private static final double ROOMY = 2.0 / 3;
+
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
 
@@ -53,11 +56,11 @@ public final class Compactor {
   /** Young segments are merged more eagerly than old ones, since that costs little. */
   private static final double YOUNG_RATIO = 2.5;
 
-  /** With so many layers to merge, one merge is made whatever the budget. */
-  private static final int OVERDUE = 7;
+  /** With so many layers more than a tier has, one merge is made whatever the budget. */
+  private static final int OVERDUE = 5;
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
-  private static final int RECORD_PATIENCE = 8;
+  private static final int RECORD_PATIENCE = 3;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
@@ -65,7 +68,7 @@ public final class Compactor {
   /**
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
-   * @param ratio a layer is merged once those above it are this many times its size
+   * @param ratio a layer is merged once those above it are so many, and so many times its size
    * @param mostGarbage the share of the old segments' bytes that is of no use when full merges get
    *     half of their budget. They begin at half of that
    * @param room the most that merges may write, on average
@@ -74,7 +77,7 @@ public final class Compactor {
   public record Limits(
       long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, boolean cramped)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 4, 0.3);
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 12, 0.6);
 
     /** With ample room. */
     public Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
@@ -82,14 +85,19 @@ public final class Compactor {
     }
 
     /**
-     * The emptier the disks, the more garbage is borne: from half of the usual to twice.
+     * The fuller the disks, the less garbage is borne, down to a quarter of the usual.
      *
      * @param slack the room on the disks, as a share of what the snapshot takes
      */
     public Limits within(long room, double slack) {
-      double garbage = mostGarbage * Math.max(0.5, Math.min(2, slack));
+      double garbage = mostGarbage * Math.max(0.25, Math.min(1, slack / ROOMY));
       return new Limits(
           Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED);
+    }
+
+    /** For a writer that has not measured the disks: half of the usual garbage is borne. */
+    public Limits withRoomUnknown() {
+      return within(Long.MAX_VALUE, ROOMY / 2);
     }
   }
 
@@ -101,6 +109,7 @@ public final class Compactor {
   private final long epoch;
   private final Limits limits;
   private final double ratio;
+  private final double mostGarbage;
   private final Family family;
   private final int shard;
   private final Slice whole;
@@ -122,6 +131,8 @@ public final class Compactor {
     this.epoch = epoch;
     this.limits = limits;
     this.ratio = limits.ratio * (family == Family.RECORD ? RECORD_PATIENCE : 1);
+    // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
+    this.mostGarbage = family == Family.RECORD ? Limits.DEFAULT.mostGarbage : limits.mostGarbage;
     this.shard = shard;
     this.whole = Slice.of(sharding, shard);
     this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
@@ -243,14 +254,18 @@ public final class Compactor {
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage = 1 - Garbage.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
-      double urge = Math.min(1, garbage / limits.mostGarbage - 0.5);
+      double urge = Math.min(1, garbage / mostGarbage - 0.5);
       int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room).size() : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<Merge> due =
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
     long room = limits.room - merges.stream().mapToLong(Merge::bytes).sum();
-    merges.addAll(affordable(new MergeQueue(segments).deepestFirst(due), budget, room));
+    List<Merge> deepestFirst = new MergeQueue(segments).deepestFirst(due);
+    if (!due.isEmpty() && deepestFirst.get(0).inputs().size() >= ratio + OVERDUE) {
+      budget = Math.max(budget, deepestFirst.get(0).bytes());
+    }
+    merges.addAll(affordable(deepestFirst, budget, room));
     return merges;
   }
 
@@ -269,8 +284,7 @@ public final class Compactor {
     int count = 0;
     for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
-      boolean overdue = count == 0 && due.get(0).inputs().size() >= OVERDUE;
-      if ((overdue ? room : Math.min(room, budget)) - spent < bytes * luck) {
+      if (Math.min(room, budget) - spent < bytes * luck) {
         break;
       }
       spent += bytes;

@@ -4,6 +4,7 @@ import coref.inference.stage.Table;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerStack;
 import coref.store.segment.RowCursor;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,12 +21,28 @@ final class Garbage {
   static long liveBytes(List<Layer> layers, List<Slice> slices) {
     LayerStack stack = new LayerStack(layers);
     long live = 0;
-    for (Slice slice : slices) {
+    for (Slice slice : joinAlike(layers, slices)) {
       for (Table table : stack.tables()) {
         live += liveBytes(stack, table, slice);
       }
     }
     return live;
+  }
+
+  /** Neighbours that lie in the same layers need only one sample. */
+  private static List<Slice> joinAlike(List<Layer> layers, List<Slice> slices) {
+    List<Slice> joined = new ArrayList<>();
+    for (Slice slice : slices) {
+      Slice before = joined.isEmpty() ? null : joined.get(joined.size() - 1);
+      if (before != null
+          && layers.stream()
+              .allMatch(layer -> before.isCoveredBy(layer) == slice.isCoveredBy(layer))) {
+        joined.set(joined.size() - 1, before.upTo(slice));
+      } else {
+        joined.add(slice);
+      }
+    }
+    return joined;
   }
 
   private static long liveBytes(LayerStack stack, Table table, Slice slice) {

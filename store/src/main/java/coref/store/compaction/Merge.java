@@ -56,7 +56,8 @@ record Merge(Slice slice, List<Integer> inputs, boolean bottom, long bytes, long
                   joining.isEmpty() ? LongStream.empty() : LongStream.of(slice.bytesOf(joining)))
               .toArray();
       int from = full ? 0 : sizes.length - tier(sizes, ratio);
-      if (full ? !column.isEmpty() : sizes.length - from >= 2) {
+      // A small layer under a few large ones is no reason to rewrite those.
+      if (full ? !column.isEmpty() : sizes.length - from > ratio) {
         LongSummaryStatistics bytes = Arrays.stream(sizes, from, column.size()).summaryStatistics();
         Merge merge =
             new Merge(

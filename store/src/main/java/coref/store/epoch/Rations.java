@@ -60,7 +60,8 @@ final class Rations {
    * What an epoch may do besides taking its mentions in.
    *
    * @param mergedBytes how much compaction may write for each shard, in one copy
-   * @param slack the room on the disks, as a share of what the snapshot takes
+   * @param slack the room on the disks, as a share of what the snapshot takes; 0 while a refit
+   *     waits for more
    */
   record Ration(RefitRoom refit, long mergedBytes, double slack) {}
 
@@ -105,10 +106,13 @@ final class Rations {
     refitFits = wanted <= spare;
     RefitRoom verdict = judge(refit, wanted <= room);
     long left = spare - (verdict == RefitRoom.ENOUGH ? slice : 0);
+    // Garbage that was borne while the disks had room must not cost a refit its own.
+    boolean refitWaits =
+        verdict == RefitRoom.NOT_YET && noRoomSince != null && refit != null && refit.needsRoom();
     return new Ration(
         verdict,
         (left >> Math.min(failures, Long.SIZE - 1)) / copies,
-        room / (onDisk(base, family -> true) + 1));
+        refitWaits ? 0 : room / (onDisk(base, family -> true) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */

@@ -69,7 +69,9 @@ final class RebuildPasses implements Rebuild.Passes {
       T result = site.host(() -> stages.apply(pipeline));
       moveOn(
           WriteSegments.stacks(
-              pipeline.run(new WriteSegments(base.epoch() + 1, Compactor.Limits.DEFAULT))));
+              pipeline.run(
+                  new WriteSegments(
+                      base.epoch() + 1, Compactor.Limits.DEFAULT.withRoomUnknown()))));
       return result;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -121,8 +121,8 @@ public final class LayerStack implements Rows {
     return null;
   }
 
-  /** A row, and from how many layers it was put together. */
-  record Assembled(byte[] row, int pieces) {}
+  /** A row, and the patch that went into it, or null if it is stored whole. */
+  record Assembled(byte[] row, byte[] patch) {}
 
   /** Null if there is no row. */
   Assembled assemble(Table table, long key) {
@@ -130,14 +130,12 @@ public final class LayerStack implements Rows {
       return null;
     }
     byte[] patch = null;
-    int pieces = 0;
     for (Layer layer : layersOf(table, key)) {
       Row found = layer.get(table.id(), key);
       if (found != null) {
-        pieces++;
         if (!found.isPatch()) {
           byte[] row = Patch.apply(found.row(), patch);
-          return Layer.isTombstone(row) ? null : new Assembled(row, pieces);
+          return Layer.isTombstone(row) ? null : new Assembled(row, patch);
         }
         patch = Patch.join(found.row(), patch);
       }

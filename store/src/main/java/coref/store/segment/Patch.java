@@ -95,6 +95,24 @@ final class Patch {
     return both;
   }
 
+  /** How many steps it has. It may be null. */
+  static int steps(byte[] patch) {
+    int steps = 0;
+    for (ByteReader in = new ByteReader(patch == null ? new byte[0] : patch);
+        in.hasMore();
+        steps++) {
+      var unusedLengthBefore = in.count();
+      for (long left = in.count(); left > 0; ) {
+        int fresh = in.count();
+        in.seek(in.position() + fresh);
+        long copy = in.varint();
+        var unusedShift = (copy & 1) == 0 ? 0 : in.signed();
+        left -= fresh + (copy >>> 1);
+      }
+    }
+    return steps;
+  }
+
   /** The patch may be null. */
   static byte[] apply(byte[] row, byte[] patch) {
     if (patch != null) {

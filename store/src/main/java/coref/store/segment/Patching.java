@@ -4,11 +4,14 @@ import coref.inference.stage.Table;
 
 /** The rows of a new segment, each as a patch on the layers beneath it where that pays. */
 final class Patching implements RowCursor {
-  /** A patch costs each reader of the row one more block, so it has to save this much. */
-  private static final int LEAST_SAVING = 48;
+  /**
+   * Each step costs the row's readers one more block, so a patch has to save this much for each
+   * step that the row then has. Small rows are thus soon written whole again, and large ones
+   * seldom.
+   */
+  private static final int MIN_SAVING = 24;
 
-  /** No row is spread over more blocks than this. */
-  private static final int MOST_PIECES = 3;
+  private static final int MAX_STEPS = 7;
 
   private final Table table;
   private final RowCursor rows;
@@ -29,16 +32,20 @@ final class Patching implements RowCursor {
     }
     row = rows.row();
     patch = rows.isPatch();
-    if (!patch && row.length > LEAST_SAVING && row.length < LargeRow.MIN_BYTES) {
+    if (!patch && row.length > MIN_SAVING && row.length < LargeRow.MIN_BYTES) {
       tryPatch(beneath.assemble(table, rows.key()));
     }
     return true;
   }
 
   private void tryPatch(LayerStack.Assembled old) {
-    if (old != null && old.pieces() < MOST_PIECES && old.row().length < LargeRow.MIN_BYTES) {
+    if (old == null || old.row().length >= LargeRow.MIN_BYTES) {
+      return;
+    }
+    int steps = Patch.steps(old.patch()) + 1;
+    if (steps <= MAX_STEPS && row.length > steps * MIN_SAVING) {
       byte[] difference = Patch.between(old.row(), row);
-      patch = row.length - difference.length >= Math.max(LEAST_SAVING, row.length / 3);
+      patch = row.length - difference.length >= Math.max(steps * MIN_SAVING, row.length / 3);
       row = patch ? difference : row;
     }
   }

@@ -182,7 +182,7 @@ final class ShardTest {
 
   @Test
   void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
-    Compactor.Limits limits = limits(3000, 20_000);
+    Compactor.Limits limits = new Compactor.Limits(3000, 20_000, 4, 0.3);
     for (int i = 0; i < 120; i++) {
       int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
       epoch(
@@ -214,7 +214,7 @@ final class ShardTest {
   void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
     // The bounds are of a policy that draws lots, and hold for nearly every seed.
     random.setSeed(1);
-    Compactor.Limits limits = limits(16_000, 200_000);
+    Compactor.Limits limits = limits(16_000, 200_000).withRoomUnknown();
     long[] keys = new long[10_000];
     epoch(
         1,
@@ -234,11 +234,12 @@ final class ShardTest {
               random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
       assertThat(storedBytes()).isLessThan(2 * live);
       try (ShardView view = local.site.segments().open(manifest, SHARD)) {
-        assertThat(new LayerStack(view.layers()).column(PACKED, freshKey())).hasSizeLessThan(14);
+        assertThat(new LayerStack(view.layers()).column(PACKED, freshKey()))
+            .hasSizeLessThan(2 * (int) limits.ratio());
       }
     }
     long written = 3 * live;
-    assertThat(compactedBytes).isLessThan(5 * written);
+    assertThat(compactedBytes).isLessThan(3 * written);
   }
 
   @Test
@@ -250,11 +251,38 @@ final class ShardTest {
     Consumer<Shard> edit =
         shard ->
             LongStream.of(keys).forEach(k -> shard.put(PACKED, k, edited(shard.get(PACKED, k))));
-    epoch(1, unmerged, edit);
-    epoch(1, unmerged, edit);
-    assertThat(storedBytes()).isLessThan(whole * 11 / 10);
+    for (int steps = 1; steps <= 7; steps++) {
+      epoch(1, unmerged, edit);
+    }
+    assertThat(storedBytes()).isLessThan(whole * 13 / 10);
     epoch(1, unmerged, edit);
     assertThat(storedBytes()).as("with the rows written anew").isGreaterThan(2 * whole);
+  }
+
+  @Test
+  void aSmallLayerBeneathFewLargeOnesIsNotMerged() throws IOException {
+    for (int rows : new int[] {20, 2000, 2000}) {
+      epoch(
+          1,
+          limits(1, 1 << 30),
+          shard -> LongStream.range(0, rows).forEach(i -> shard.put(PACKED, freshKey(), row(100))));
+    }
+    assertThat(compactedBytes).isZero();
+  }
+
+  @Test
+  void onAFullDiskTheRecordIsNotRewrittenForALittleGarbageAndOtherFamiliesAre() throws IOException {
+    Compactor.Limits cramped = limits(1, 1 << 30).within(1 << 30, 0);
+    long[] keys = LongStream.generate(this::freshKey).limit(4000).toArray();
+    for (Table table : List.of(Tables.REDIRECTS, PACKED)) {
+      for (int rows : new int[] {keys.length, keys.length / 4, 0}) {
+        epoch(
+            1,
+            cramped,
+            shard -> LongStream.of(keys).limit(rows).forEach(k -> shard.put(table, k, row(100))));
+      }
+      assertThat(compactedBytes > 0).isEqualTo(table.equals(PACKED));
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import coref.inference.stage.Table;
 import coref.model.ByteWriter;
 import coref.model.ChunkReader;
 import coref.store.Seeds;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class SegmentTest {
@@ -149,6 +151,19 @@ final class SegmentTest {
     assertThat(show(unread.cursor(GROUPED.id(), within + 1, 2 * within + 1))).isEmpty();
     assertThatThrownBy(() -> show(unread.cursor(GROUPED.id(), 0, within)))
         .isInstanceOf(CorruptSegmentException.class);
+  }
+
+  @Test
+  void aFilterFollowsTheOrderOfEvenKeysAndStillFiltersClusteredOnes() {
+    LongSupplier clustered = () -> uniform() >>> random.nextInt(30);
+    for (LongSupplier keys : List.of(this::uniform, clustered)) {
+      long[] held = LongStream.generate(keys).limit(20_000).sorted().toArray();
+      KeyFilter filter = KeyFilter.of(LongList.of(held), false);
+      assertThat(filter.keysPerLine() == KeyFilter.HASHED).isEqualTo(keys == clustered);
+      assertThat(LongStream.of(held).allMatch(filter::mayHold)).isTrue();
+      assertThat(LongStream.of(held).skip(1).filter(key -> filter.mayHold(key - 1)).count())
+          .isLessThan(held.length / 25);
+    }
   }
 
   @Test
