@@ -43,7 +43,7 @@ final class PacketBatches {
     };
   }
 
-  private static byte[] encode(List<Packet> packets) {
+  static byte[] encode(List<Packet> packets) {
     int size = packets.stream().mapToInt(one -> one.bytes().length + MAX_HEADER_BYTES).sum();
     ByteWriter out = new ByteWriter(Long.BYTES + size).fixed64(0);
     for (Packet one : packets) {
@@ -55,19 +55,15 @@ final class PacketBatches {
     return batch;
   }
 
-  static List<Packet> decode(Iterator<byte[]> batches) {
-    List<Packet> packets = new ArrayList<>();
-    while (batches.hasNext()) {
-      byte[] batch = batches.next();
-      ByteReader in = new ByteReader(batch);
-      if (in.fixed64() != checksum(batch)) {
-        throw new IllegalStateException("A shuffle block is corrupt: its checksum does not match");
-      }
-      while (in.hasMore()) {
-        packets.add(new Packet(in.count(), in.count(), in.count(), in.count(), in.bytes()));
-      }
+  /** Adds a batch's packets to a list. */
+  static void decode(byte[] batch, List<Packet> packets) {
+    ByteReader in = new ByteReader(batch);
+    if (in.fixed64() != checksum(batch)) {
+      throw new IllegalStateException("A shuffle block is corrupt: its checksum does not match");
     }
-    return packets;
+    while (in.hasMore()) {
+      packets.add(new Packet(in.count(), in.count(), in.count(), in.count(), in.bytes()));
+    }
   }
 
   private static long checksum(byte[] batch) {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.FlatMapFunction2;
+import scala.Tuple2;
 
 /** One shard between two stages, as a task assembles it from its inputs. It is never serialized. */
 public final class ShardState {
@@ -24,16 +26,27 @@ public final class ShardState {
     return List.of(new ShardState(runner.next())).iterator();
   }
 
-  static Iterator<ShardState> addWrites(Iterator<ShardState> only, Iterator<byte[]> writes) {
-    ShardState state = only.next();
-    writes.forEachRemaining(state.writes::add);
-    return List.of(state).iterator();
-  }
+  /**
+   * Adds a partition's records to the shard. Every task deserializes one of these for each earlier
+   * stage, and a constant costs less than a lambda.
+   */
+  enum Add
+      implements
+          FlatMapFunction2<Iterator<ShardState>, Iterator<Tuple2<Integer, byte[]>>, ShardState> {
+    WRITES,
+    MAIL;
 
-  static Iterator<ShardState> addMail(Iterator<ShardState> only, Iterator<byte[]> batches) {
-    ShardState state = only.next();
-    state.received.addAll(PacketBatches.decode(batches));
-    return List.of(state).iterator();
+    @Override
+    public Iterator<ShardState> call(
+        Iterator<ShardState> only, Iterator<Tuple2<Integer, byte[]>> records) {
+      ShardState state = only.next();
+      if (this == WRITES) {
+        records.forEachRemaining(record -> state.writes.add(record._2()));
+      } else {
+        records.forEachRemaining(record -> PacketBatches.decode(record._2(), state.received));
+      }
+      return List.of(state).iterator();
+    }
   }
 
   /** Runs a stage on the shard as it is now. The mail is released afterwards. */

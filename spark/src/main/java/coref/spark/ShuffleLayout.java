@@ -10,28 +10,45 @@ import org.apache.spark.SparkConf;
  *
  * <p>All-to-all between N shards is N² blocks, and a small block costs as much as a large one. So
  * with many shards they form groups, and light mail goes through a relay task for each pair of
- * groups. A shard then fetches one block for each group: Spark skips the empty ones.
+ * groups. A shard then fetches one block for each group: Spark skips the empty ones. A few KB of
+ * mail cost less still if they return with the task's result, and leave with the next tasks.
  *
- * @param minDirectBytes a shard that sends at least so much in all does without relays
+ * @param maxPiggybackBytes a shard that sends no more in all sends it through the driver
+ * @param minDirectBytes one that sends at least so much does without relays
  */
-record ShuffleLayout(int shards, int groups, long minDirectBytes) implements Serializable {
+record ShuffleLayout(int shards, int groups, long maxPiggybackBytes, long minDirectBytes)
+    implements Serializable {
+  /** How much of a shard's mail may pass through the driver. */
+  static final String MAX_PIGGYBACK = "spark.coref.maxPiggyback";
+
+  /** And how much of all shards' in one stage, since the driver holds it until the epoch ends. */
+  private static final long MAX_PIGGYBACK_TOTAL = 4 << 20;
+
   /** With more shards than this, light mail takes two hops. */
   static final String TWO_HOPS_ABOVE = "spark.coref.twoHopsAbove";
 
   /** Mail is light if its mean block, from one shard to another, would be smaller than this. */
   static final String MIN_DIRECT_BLOCK = "spark.coref.minDirectBlock";
 
-  /** A relay is a task, which costs the driver as much as any other. */
+  /** A relay holds so many shards' mail, or less if that would leave some of the cores without. */
   static final String SHARDS_PER_RELAY = "spark.coref.shardsPerRelay";
+
+  enum Route {
+    PIGGYBACK,
+    RELAYED,
+    DIRECT
+  }
 
   /** Partitions from {@code first} up to but not including {@code end}. */
   record Range(int first, int end) implements Serializable {}
 
-  static ShuffleLayout of(int shards, SparkConf conf) {
+  static ShuffleLayout of(int shards, int cores, SparkConf conf) {
     boolean twoHops = shards > conf.getInt(TWO_HOPS_ABOVE, 64);
-    int relays = Math.max(1, shards / conf.getInt(SHARDS_PER_RELAY, 4));
+    int relays = Math.max(Math.min(shards, cores), shards / conf.getInt(SHARDS_PER_RELAY, 4));
     long minDirectBytes = twoHops ? shards * conf.getSizeAsBytes(MIN_DIRECT_BLOCK, "64k") : 0;
-    return new ShuffleLayout(shards, (int) Math.sqrt(relays), minDirectBytes);
+    long maxPiggybackBytes =
+        Math.min(conf.getSizeAsBytes(MAX_PIGGYBACK, "16k"), MAX_PIGGYBACK_TOTAL / shards);
+    return new ShuffleLayout(shards, (int) Math.sqrt(relays), maxPiggybackBytes, minDirectBytes);
   }
 
   Range direct() {
@@ -54,8 +71,11 @@ record ShuffleLayout(int shards, int groups, long minDirectBytes) implements Ser
     return emptyPartition() + 1;
   }
 
-  boolean isRelayed(long bytesSent) {
-    return bytesSent < minDirectBytes;
+  Route route(long bytesSent) {
+    if (bytesSent <= maxPiggybackBytes) {
+      return Route.PIGGYBACK;
+    }
+    return bytesSent < minDirectBytes ? Route.RELAYED : Route.DIRECT;
   }
 
   int relayPartition(Packet packet) {

@@ -1,13 +1,20 @@
 package coref.spark;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.inference.stage.Packet;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import coref.spark.ShuffleLayout.Route;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -20,6 +27,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.PartitionPruningRDD;
 import org.apache.spark.storage.StorageLevel;
 import scala.Function1;
+import scala.Tuple2;
 
 /**
  * Runs each stage as one Spark job, with a task for each shard. A stage's mail and its writes both
@@ -37,7 +45,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   private final List<CompletedStage> completed = new ArrayList<>();
   private final List<Future<Long>> jobs = new ArrayList<>();
   private final List<Shuffle> shuffles = new ArrayList<>();
-  private final List<JavaRDD<byte[]>> cached = new ArrayList<>();
+  private final List<JavaRDD<Tuple2<Integer, byte[]>>> cached = new ArrayList<>();
 
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
   private final List<TaskReports> reports = new ArrayList<>();
@@ -48,7 +56,8 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   /** The same, with the last stage's mail. */
   private JavaRDD<ShardState> delivered;
 
-  private record Shuffle(JavaPairRDD<Integer, byte[]> input, JavaRDD<byte[]> output) {}
+  private record Shuffle(
+      JavaPairRDD<Integer, byte[]> input, JavaRDD<Tuple2<Integer, byte[]>> output) {}
 
   /**
    * @param shards one runner in each partition, in the order of the shards. A task prefers its
@@ -57,7 +66,8 @@ public final class SparkWorkers implements Workers, AutoCloseable {
    */
   public SparkWorkers(JavaRDD<ShardRunner> shards) {
     spark = JavaSparkContext.fromSparkContext(shards.context());
-    layout = ShuffleLayout.of(shards.getNumPartitions(), spark.getConf());
+    layout =
+        ShuffleLayout.of(shards.getNumPartitions(), spark.defaultParallelism(), spark.getConf());
     written = shards.mapPartitions(ShardState::open);
     delivered = written;
     spark.sc().addSparkListener(failures);
@@ -78,7 +88,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     TaskReports accumulator = new TaskReports(layout.shards());
     spark.sc().register(accumulator);
     reports.add(accumulator);
-    JavaRDD<byte[]> output =
+    JavaRDD<Tuple2<Integer, byte[]>> output =
         shuffle(
             delivered.mapPartitionsToPair(new StageTask(stage, layout, accumulator)),
             layout.partitions());
@@ -106,7 +116,8 @@ public final class SparkWorkers implements Workers, AutoCloseable {
    * Only an action starts a map stage, so this one counts a partition that is always empty. Nothing
    * waits for that count, which is a further Spark stage.
    */
-  private void materialize(String name, JavaRDD<byte[]> output, TaskReports accumulator) {
+  private void materialize(
+      String name, JavaRDD<Tuple2<Integer, byte[]>> output, TaskReports accumulator) {
     int empty = layout.emptyPartition();
     spark.setInterruptOnCancel(true);
     spark.setJobDescription(name);
@@ -130,25 +141,54 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   /** Splits a stage's output into the writes, which all later stages read, and the next's mail. */
-  private void deliver(JavaRDD<byte[]> output, List<TaskReport> tasks) {
+  private void deliver(JavaRDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
     if (tasks.stream().anyMatch(task -> task.bytesWritten() > 0)) {
-      JavaRDD<byte[]> writes =
+      JavaRDD<Tuple2<Integer, byte[]>> writes =
           select(output, layout.writes()).persist(StorageLevel.MEMORY_AND_DISK());
       cached.add(writes);
-      written = written.zipPartitions(writes, ShardState::addWrites);
+      written = written.zipPartitions(writes, ShardState.Add.WRITES);
     }
     delivered = written;
-    List<Long> sent = tasks.stream().map(TaskReport::bytesSent).filter(n -> n > 0).toList();
-    if (!sent.stream().allMatch(layout::isRelayed)) {
-      delivered = delivered.zipPartitions(select(output, layout.direct()), ShardState::addMail);
+    Set<Route> routes = EnumSet.noneOf(Route.class);
+    List<Packet> piggyback = new ArrayList<>();
+    for (TaskReport task : tasks) {
+      routes.add(layout.route(task.bytesSent()));
+      PacketBatches.decode(task.piggyback(), piggyback);
     }
-    if (sent.stream().anyMatch(layout::isRelayed)) {
-      JavaPairRDD<Integer, byte[]> forwarded =
-          select(output, layout.relays())
-              .mapPartitionsToPair(
-                  batches -> PacketBatches.encode(PacketBatches.decode(batches), Packet::to));
-      delivered = delivered.zipPartitions(shuffle(forwarded, layout.shards()), ShardState::addMail);
+    if (!piggyback.isEmpty()) {
+      addMail(byRecipient(piggyback));
     }
+    if (routes.contains(Route.DIRECT)) {
+      addMail(select(output, layout.direct()));
+    }
+    if (routes.contains(Route.RELAYED)) {
+      addMail(
+          shuffle(
+              select(output, layout.relays()).mapPartitionsToPair(SparkWorkers::relay),
+              layout.shards()));
+    }
+  }
+
+  private void addMail(JavaRDD<Tuple2<Integer, byte[]>> batches) {
+    delivered = delivered.zipPartitions(batches, ShardState.Add.MAIL);
+  }
+
+  /** Spark sends each partition of such an RDD with its task. */
+  private JavaRDD<Tuple2<Integer, byte[]>> byRecipient(List<Packet> packets) {
+    Map<Integer, List<Packet>> byShard = packets.stream().collect(groupingBy(Packet::to));
+    List<Tuple2<Integer, byte[]>> batches = new ArrayList<>();
+    for (int shard = 0; shard < layout.shards(); shard++) {
+      batches.add(
+          new Tuple2<>(shard, PacketBatches.encode(byShard.getOrDefault(shard, List.of()))));
+    }
+    return spark.parallelize(batches, layout.shards());
+  }
+
+  private static Iterator<Tuple2<Integer, byte[]>> relay(
+      Iterator<Tuple2<Integer, byte[]>> batches) {
+    List<Packet> packets = new ArrayList<>();
+    batches.forEachRemaining(batch -> PacketBatches.decode(batch._2(), packets));
+    return PacketBatches.encode(packets, Packet::to);
   }
 
   /** A rerun that differs from the first run would double or drop mentions. */
@@ -167,13 +207,16 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   /** A record's key is its partition. */
-  private JavaRDD<byte[]> shuffle(JavaPairRDD<Integer, byte[]> input, int partitions) {
-    JavaRDD<byte[]> output = input.partitionBy(new HashPartitioner(partitions)).values();
+  private JavaRDD<Tuple2<Integer, byte[]>> shuffle(
+      JavaPairRDD<Integer, byte[]> input, int partitions) {
+    JavaRDD<Tuple2<Integer, byte[]>> output =
+        JavaPairRDD.toRDD(input.partitionBy(new HashPartitioner(partitions))).toJavaRDD();
     shuffles.add(new Shuffle(input, output));
     return output;
   }
 
-  private static JavaRDD<byte[]> select(JavaRDD<byte[]> all, ShuffleLayout.Range range) {
+  private static JavaRDD<Tuple2<Integer, byte[]>> select(
+      JavaRDD<Tuple2<Integer, byte[]>> all, ShuffleLayout.Range range) {
     return all.wrapRDD(PartitionPruningRDD.create(all.rdd(), new InRange(range)));
   }
 

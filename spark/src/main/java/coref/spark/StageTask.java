@@ -3,6 +3,7 @@ package coref.spark;
 import coref.inference.stage.Packet;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.spark.ShuffleLayout.Route;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -23,11 +24,15 @@ record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskRe
     long began = System.nanoTime();
     ShardRunner.Result result = shard.run(stage);
     long bytesSent = result.sent().stream().mapToLong(packet -> packet.bytes().length).sum();
-    reportAtEnd(shard, result, System.nanoTime() - began, bytesSent);
+    long stageNanos = System.nanoTime() - began;
+    Route route = layout.route(bytesSent);
+    List<Packet> piggyback = route == Route.PIGGYBACK ? result.sent() : List.of();
+    reportAtEnd(shard, result, stageNanos, bytesSent, PacketBatches.encode(piggyback));
 
     Iterator<Tuple2<Integer, byte[]>> mail =
         PacketBatches.encode(
-            result.sent(), layout.isRelayed(bytesSent) ? layout::relayPartition : Packet::to);
+            route == Route.PIGGYBACK ? List.of() : result.sent(),
+            route == Route.RELAYED ? layout::relayPartition : Packet::to);
     if (result.writes().length == 0) {
       return mail;
     }
@@ -49,7 +54,11 @@ record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskRe
 
   /** By then the shuffle file is written. Spark drops the report of a task that fails. */
   private void reportAtEnd(
-      ShardState shard, ShardRunner.Result result, long stageNanos, long bytesSent) {
+      ShardState shard,
+      ShardRunner.Result result,
+      long stageNanos,
+      long bytesSent,
+      byte[] piggyback) {
     int index = shard.index();
     long startNanos = shard.startNanos();
     Tally tally = result.tally();
@@ -60,7 +69,14 @@ record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskRe
           long exchangeNanos = System.nanoTime() - startNanos - stageNanos;
           reports.add(
               new TaskReport(
-                  index, executor, tally, stageNanos, exchangeNanos, bytesSent, bytesWritten));
+                  index,
+                  executor,
+                  tally,
+                  stageNanos,
+                  exchangeNanos,
+                  bytesSent,
+                  bytesWritten,
+                  piggyback));
         };
     TaskContext.get().addTaskCompletionListener(report);
   }

@@ -9,6 +9,7 @@ import java.io.Serializable;
  * @param executor Spark's id of the executor that ran it
  * @param stageNanos the stage's own work
  * @param exchangeNanos the rest of the task: fetching its inputs and writing its shuffle file
+ * @param piggyback a batch with the mail that goes through the driver
  */
 public record TaskReport(
     int shard,
@@ -17,5 +18,6 @@ public record TaskReport(
     long stageNanos,
     long exchangeNanos,
     long bytesSent,
-    long bytesWritten)
+    long bytesWritten,
+    byte[] piggyback)
     implements Serializable {}

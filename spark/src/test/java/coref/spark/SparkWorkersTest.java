@@ -51,7 +51,10 @@ final class SparkWorkersTest {
   @TempDir static Path scratch;
   private static JavaSparkContext spark;
 
-  /** Its output depends on every earlier write and message. Odd shards send enough for one hop. */
+  /**
+   * Its output depends on every earlier write and message. Odd shards send enough for one hop, and
+   * every fourth so little that it goes through the driver.
+   */
   private record Digesting(int shard, int shards) implements ShardRunner {
     @Override
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
@@ -60,7 +63,7 @@ final class SparkWorkersTest {
       Mail mail = new Mail(shard, new Sharding(shards), received);
       mail.each(0, (key, in) -> digest[0] = 31 * digest[0] + in.fixed64());
       SplittableRandom random = new SplittableRandom(digest[0]);
-      for (int i = 0; i < (shard % 2 == 0 ? 20 : 2_000); i++) {
+      for (int i = 0; i < (shard % 2 == 1 ? 2_000 : shard % 4 == 0 ? 20 : 5); i++) {
         mail.post(0, Sharding.key(random.nextLong())).fixed64(random.nextLong());
       }
       Tally tally = new Tally();
@@ -125,6 +128,7 @@ final class SparkWorkersTest {
                 .set("spark.local.dir", scratch.toString())
                 .set(ShuffleLayout.TWO_HOPS_ABOVE, "" + TWO_HOPS_ABOVE)
                 .set(ShuffleLayout.SHARDS_PER_RELAY, "1")
+                .set(ShuffleLayout.MAX_PIGGYBACK, "200b")
                 .set(ShuffleLayout.MIN_DIRECT_BLOCK, "1k"));
   }
 
@@ -195,9 +199,10 @@ final class SparkWorkersTest {
   @Test
   void withManyShardsLightMailReachesAShardFromFewRelays() {
     int shards = 400;
-    ShuffleLayout layout = ShuffleLayout.of(shards, new SparkConf());
-    assertThat(layout.isRelayed(1 << 20)).isTrue();
-    assertThat(layout.isRelayed(100 << 20)).isFalse();
+    ShuffleLayout layout = ShuffleLayout.of(shards, 1, new SparkConf());
+    assertThat(layout.route(1 << 10)).isEqualTo(ShuffleLayout.Route.PIGGYBACK);
+    assertThat(layout.route(1 << 20)).isEqualTo(ShuffleLayout.Route.RELAYED);
+    assertThat(layout.route(100 << 20)).isEqualTo(ShuffleLayout.Route.DIRECT);
     assertThat(
             IntStream.range(0, shards)
                 .map(from -> layout.relayPartition(new Packet(from, 7, 0, 0, new byte[0])))
@@ -235,7 +240,9 @@ final class SparkWorkersTest {
   }
 
   private static List<Packet> decode(byte[] batch) {
-    return PacketBatches.decode(List.of(batch).iterator());
+    List<Packet> packets = new ArrayList<>();
+    PacketBatches.decode(batch, packets);
+    return packets;
   }
 
   private static SparkWorkers workers(int shards) {

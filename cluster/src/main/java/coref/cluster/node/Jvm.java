@@ -102,6 +102,8 @@ public final class Jvm {
     return Map.of(
         "log4j2.configurationFile", "classpath:coref/cluster/node/log4j2.properties",
         "log4j2.disableJmx", "true",
+        // Spark asks for loggers in every task, and the default selector walks the stack each time.
+        "log4j2.contextSelector", "org.apache.logging.log4j.core.selector.BasicContextSelector",
         "coref.log", node.path("logs").resolve(name).toString());
   }
 

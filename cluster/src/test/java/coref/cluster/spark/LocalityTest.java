@@ -104,7 +104,14 @@ final class LocalityTest {
             .mapToObj(
                 n ->
                     new TaskReport(
-                        n, "" + n, new Tally(), secondsByNode[n] * 1_000_000_000L, 0, 0, 0))
+                        n,
+                        "" + n,
+                        new Tally(),
+                        secondsByNode[n] * 1_000_000_000L,
+                        0,
+                        0,
+                        0,
+                        new byte[0]))
             .toList();
     slow.observe(RUNNERS, tasks, executor -> executor);
   }

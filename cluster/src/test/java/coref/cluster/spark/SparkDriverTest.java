@@ -146,6 +146,8 @@ class SparkDriverTest {
                 "",
                 "spark.excludeOnFailure.timeout",
                 "3s",
+                "spark.coref.maxPiggyback",
+                "0",
                 "spark.coref.executorWait",
                 "3s"));
   }
