@@ -24,6 +24,7 @@ public final class ResultText {
     result.days().forEach(this::print);
     if (result.total() != null) {
       print(result.total());
+      printCosts(result);
       print("queries during the days", result.queries());
       print(result.epochs(), result.total(), result.cores());
     }
@@ -60,6 +61,18 @@ public final class ResultText {
         day.epochs(),
         cpu,
         day.mentionsPerCoreSecond());
+  }
+
+  private void printCosts(Result result) {
+    CatchUp total = result.total();
+    double micros = 1e6 / (double) total.mentions();
+    line(
+        "A day's mention cost %,.0f µs of wall time × cores%s. A day had %.1f stages.",
+        micros * total.seconds() * result.cores(),
+        total.cpuSeconds() == 0
+            ? ""
+            : String.format(Locale.ROOT, ", and %,.0f µs of CPU", micros * total.cpuSeconds()),
+        (double) result.epochs().allStages().runs() / result.days().size());
   }
 
   private void print(Quality.Row row) {
