@@ -18,8 +18,7 @@ import java.util.List;
  * If that rank is 0, the number is no id, but counts the holders that are not listed.
  *
  * @param holders exact until the block has been over its cap, and a little low after that
- * @param listed the largest first. Until it is stored it may exceed the cap, and has those who only
- *     look
+ * @param listed the largest first. Until it is stored it may exceed the cap
  */
 record Block(long holders, List<Posting> listed) {
   static final int CAP = 24;
@@ -74,9 +73,7 @@ record Block(long holders, List<Posting> listed) {
     long unlisted = holders;
     int room = CAP;
     for (Posting posting : listed) {
-      if (posting.news() == News.LOOKS) {
-        unlisted--;
-      } else if (room-- > 0) {
+      if (room-- > 0) {
         unlisted--;
         long number = Ids.flip(posting.entity());
         if (posting.rank() == 0) {

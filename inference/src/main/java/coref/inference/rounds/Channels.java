@@ -21,6 +21,7 @@ final class Channels {
   static final int LIFTED = 22;
   static final int ESCORTS = 23;
   static final int WORDS = 24;
+  static final int UNSETTLED = 29;
   static final int HOLDERS = 30;
   static final int SUSPECTS = 31;
 

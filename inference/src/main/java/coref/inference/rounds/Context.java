@@ -22,11 +22,8 @@ record Context(
   enum Mode {
     /** It lists every entity, and those that change look for candidates. */
     LISTING,
-    /**
-     * The epoch's new entities look for candidates before it lists them. Most are gone after the
-     * first round, and so never have to be listed.
-     */
-    LOOKING,
+    /** It is only read, by new mentions that look for old entities to join. */
+    ATTACHING,
     /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
     RESCORING
   }
@@ -44,17 +41,12 @@ record Context(
     return new Context(epoch, round + 1, settings, models, modelAddress, generation, mode);
   }
 
-  boolean looking() {
-    return mode == Mode.LOOKING;
+  boolean attaching() {
+    return mode == Mode.ATTACHING;
   }
 
   boolean rescoring() {
     return mode == Mode.RESCORING;
-  }
-
-  /** Whether the key index lists the entity. */
-  boolean lists(StoredEntity entity) {
-    return !looking() || entity.published();
   }
 
   Model model() {

@@ -42,7 +42,7 @@ public final class Counts {
   /** The change in the number of mentions of companies. */
   static final String COMPANIES = "companies";
 
-  /** Large entities with an edge that the round did not follow. */
+  /** The mentions of large entities with an edge that the round did not follow. */
   static final String LARGE_WAITING = "large_waiting";
 
   static final String RESTLESS = "restless";

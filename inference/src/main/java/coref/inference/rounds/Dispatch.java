@@ -1,154 +1,62 @@
 package coref.inference.rounds;
 
-import coref.inference.decisions.Tied;
-import coref.inference.rows.Assignment;
+import coref.inference.hierarchy.Part;
+import coref.inference.rounds.Postings.Curiosity;
+import coref.inference.rounds.Postings.News;
+import coref.inference.rounds.Route.Waiting;
 import coref.inference.rows.Change;
-import coref.inference.rows.Ids;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import coref.model.CommonValues;
-import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Summarizes the admitted mentions. A new one goes to a home chosen by its name, and a revised one
- * to its entity. Text never moves again.
+ * Summarizes the new mentions, so that text never moves again. If the epoch {@linkplain
+ * Context#attaching attaches first}, each waits here for {@link Route} and probes the key index
+ * meanwhile. Otherwise it goes straight to a home chosen by its name.
  *
- * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and
- * it can tell a hot name by counting its own. A hot name is divided by a further key, and a hot
- * further key at random. Shards may judge differently: scored edges mend every cut.
- *
- * <p>If very many mentions of one entity are revised, only a group of them goes to its home, which
- * keeps the id alive. The others start afresh like new ones, and find it again by their edges.
- *
- * <p>After the model's {@link CommonValues} have changed, each old mention that holds one of them
- * is treated as revised. Finding those takes a scan of all mentions. So is each mention that {@link
- * Unsealing} has marked.
- *
- * @param storedUnder the address of the model under which the entities were stored
- * @param unsealing false to drop the marks, which might be what made an epoch fail
+ * <p>Mentions of a hot name never probe one by one: they may all be of one very large entity, whose
+ * shard would have to score each. They are grouped at their homes first.
  */
-record Dispatch(Context context, String storedUnder, boolean unsealing) implements Stage {
-  /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
-  private static final int GROUP = 4096;
-
+record Dispatch(Context context) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
-    Model former = context.models().load(storedUnder);
     Lookup lookup = new Lookup(shard, context.tables());
-    Departures departures = new Departures(lookup, shard, mail, tally);
+    List<Arrival> arrivals = new ArrayList<>();
+    List<long[]> keys = new ArrayList<>();
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
-          Change change = Change.fromRow(row);
-          Mention mention = lookup.evidence(handle);
-          Summary summary = model.summarize(mention);
-          if (change.before() == null) {
+          if (Change.isNew(row)) {
+            Mention mention = lookup.evidence(handle);
+            Summary summary = model.summarize(mention);
             SourceGrowth.count(handle, mention, model, tally);
-            departures.arrivals.add(Arrival.held(handle, summary, mail.budget()));
-          } else {
-            departures.revise(handle, former.summarize(change.replaced()), summary);
+            arrivals.add(Arrival.held(handle, summary, mail.budget()));
+            keys.add(context.attaching() ? Part.arrival(handle, summary).keys() : null);
           }
           return true;
         });
-    LongSortedSet again =
-        unsealing ? Unsealing.affordable(shard, lookup, context.settings()) : new LongRBTreeSet();
-    if (!storedUnder.equals(context.modelAddress())) {
-      shard.scan(
-          Tables.MENTIONS,
-          (handle, row) -> {
-            if (!lookup.isQuarantined(handle)
-                && model.commonValues().differsFor(Lookup.mentionOf(row), former.commonValues())) {
-              again.add(handle);
-            }
-            return true;
-          });
+    Homes homes = new Homes(arrivals, context, shard.sharding());
+    if (!context.attaching()) {
+      homes.sendAll(mail);
+      return;
     }
-    for (long handle : again) {
-      if (shard.get(Tables.CHANGES, handle) == null) {
-        Mention mention = lookup.evidence(handle);
-        departures.revise(handle, former.summarize(mention), model.summarize(mention));
+    for (int i = 0; i < arrivals.size(); i++) {
+      Arrival arrival = arrivals.get(i);
+      Waiting waiting = new Waiting(homes.of(i), !homes.isHot(i), arrival.summary());
+      shard.put(Tables.ARRIVALS, arrival.handle(), waiting.toRow());
+      if (waiting.probes()) {
+        new Postings(context, mail, arrival.handle(), arrival.handle())
+            .tell(News.LOOKS, keys.get(i), 0, Owner.ALL_KEYS, Curiosity.NONE);
       }
     }
-    long[] homes = homes(departures.arrivals, shard.sharding());
-    for (int i = 0; i < homes.length; i++) {
-      departures.arrivals.get(i).send(homes[i], mail);
-    }
-  }
-
-  /** One shard's mentions on their way to be sampled. */
-  private static final class Departures {
-    final List<Arrival> arrivals = new ArrayList<>();
-    private final Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
-    private final Lookup lookup;
-    private final Shard shard;
-    private final Mail mail;
-    private final Tally tally;
-
-    Departures(Lookup lookup, Shard shard, Mail mail, Tally tally) {
-      this.lookup = lookup;
-      this.shard = shard;
-      this.mail = mail;
-      this.tally = tally;
-    }
-
-    void revise(long handle, Summary stored, Summary summary) {
-      Assignment now = lookup.assignment(handle);
-      Revision.withdraw(now, handle, stored.tie(Tied.release(shard, handle, tally)), mail);
-      long most = Math.max(4, GROUP / shard.sharding().shards());
-      if (now.page() == Ids.NONE || revised.addTo(now.entity(), 1) < most) {
-        Revision.place(now.entity(), handle, summary, mail);
-      } else {
-        arrivals.add(Arrival.held(handle, summary, mail.budget()));
-      }
-    }
-  }
-
-  private long[] homes(List<Arrival> arrivals, Sharding sharding) {
-    if (context.settings().placement() == Settings.Placement.RANDOM) {
-      return arrivals.stream()
-          .mapToLong(arrival -> Scatter.randomOwner(arrival.handle(), context, sharding))
-          .toArray();
-    }
-    long[] homes = arrivals.stream().mapToLong(Arrival::nameKey).toArray();
-    long share = Math.max(GROUP, homes.length / 50);
-    long hot = Math.max(4, share / sharding.shards());
-    Long2IntOpenHashMap counts = count(homes);
-    for (int i = 0; i < homes.length; i++) {
-      if (counts.get(homes[i]) > hot) {
-        homes[i] = Hashes.of(homes[i], arrivals.get(i).furtherKey());
-      }
-    }
-    counts = count(homes);
-    for (int i = 0; i < homes.length; i++) {
-      long count = counts.get(homes[i]);
-      if (count > hot) {
-        long pieces = 2 * Long.highestOneBit(Math.max(1, count * sharding.shards() / share));
-        homes[i] = Hashes.of(homes[i], arrivals.get(i).handle() % pieces);
-      }
-      homes[i] = Sharding.key(homes[i]);
-    }
-    return homes;
-  }
-
-  private static Long2IntOpenHashMap count(long[] keys) {
-    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(keys.length);
-    for (long key : keys) {
-      counts.addTo(key, 1);
-    }
-    return counts;
   }
 }

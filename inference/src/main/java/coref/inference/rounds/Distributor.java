@@ -62,10 +62,17 @@ public final class Distributor {
     }
     // If no fit is near, mentions are summarized in the task that admits them.
     boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));
+    long read = totals.get(Read.READ);
+    boolean attaching =
+        read > 0
+            && read * 100 <= previous.mentions() * Tune.ATTACH
+            && recovery == null
+            && settings.placement() == Settings.Placement.EDGES;
+    Mode mode = attaching ? Mode.ATTACHING : Mode.LISTING;
     Tally admitted =
         workers.run(
             stays
-                ? admit.then(new Dispatch(context(epoch, state), known.address(), recovery == null))
+                ? admit.then(dispatch(context(epoch, state).with(mode), known.address(), recovery))
                 : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
@@ -83,22 +90,32 @@ public final class Distributor {
     if (recovery == null) {
       state = refitting.amend(state, CountBearers.reported(admitted));
     }
+    // With no entities, none is stored under another model.
+    String former = (known == null ? state.model() : storedUnder).address();
+    Context search = context(epoch, state).with(mode);
     Tally dispatched = admitted;
     if (!stays || !state.model().equals(storedUnder)) {
-      // It drops the messages of an earlier Dispatch. With no entities, none is stored otherwise.
-      String former = (known == null ? state.model() : storedUnder).address();
-      dispatched = workers.run(new Dispatch(context(epoch, state), former, recovery == null));
+      // It drops the messages of an earlier Dispatch, and overwrites its rows.
+      dispatched = workers.run(dispatch(search, former, recovery));
       totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);
-    boolean looking = totals.get(Read.READ) > 0 && settings.placement() == Settings.Placement.EDGES;
     Slice review = recovery == null ? refitting.review(state) : null;
-    Context search = context(epoch, state).with(looking ? Mode.LOOKING : Mode.LISTING);
     boolean quarantines = recovery != null && recovery.quarantines();
     List<Tally> rounds =
-        Rounds.search(workers, quarantines ? search.withoutRounds() : search, review);
-    rounds.addAll(Deciding.enforce(workers, context(epoch, state), totals));
+        Rounds.search(
+            workers,
+            quarantines ? search.withoutRounds() : search,
+            new DispatchRevisions(search, former, recovery == null),
+            review,
+            attaching && review == null
+                ? StoppingRule.afterAttaching(read)
+                : StoppingRule.THOROUGH);
     rounds.forEach(totals::add);
+    for (Tally round : Deciding.enforce(workers, context(epoch, state), totals)) {
+      rounds.add(round);
+      totals.add(round);
+    }
     long score = state.score() + totals.get(Counts.GAIN);
     Fitted model = state.model();
     if (!refitted) {
@@ -144,6 +161,14 @@ public final class Distributor {
         && (review != null
             || read > previous.mentions()
             || (read > 0 && marked >= NOTABLE_SHARE * read));
+  }
+
+  /** Revisions are sent in the stage before {@link Gather}, which attaching puts off. */
+  private static Stage dispatch(Context context, String storedUnder, Recovery recovery) {
+    Stage dispatch = new Dispatch(context);
+    return context.attaching()
+        ? dispatch
+        : dispatch.then(new DispatchRevisions(context, storedUnder, recovery == null));
   }
 
   private Context context(long epoch, State state) {

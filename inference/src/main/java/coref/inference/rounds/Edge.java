@@ -3,7 +3,9 @@ package coref.inference.rounds;
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
 import coref.model.Model;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * What a visitor and a host would gain by being sampled together.
@@ -24,6 +26,17 @@ record Edge(long visitor, long host, long[] keys, long gain) {
       Comparator.comparingLong((Edge edge) -> (edge.gain + Model.NAT - 1) / Model.NAT)
           .thenComparingLong(edge -> -edge.host)
           .thenComparingLong(Edge::visitor);
+
+  /** How many keys of each edge that is not followed are looked at again. */
+  private static final int KEYS_AGAIN = 2;
+
+  /** The keys by which to find the other ends of these edges again, in the next round. */
+  static long[] firstKeys(List<Edge> edges) {
+    LongArrayList keys = new LongArrayList();
+    edges.forEach(
+        edge -> keys.addElements(0, edge.keys, 0, Math.min(KEYS_AGAIN, edge.keys.length)));
+    return keys.toLongArray();
+  }
 
   /** Tells one of the two ends. */
   void send(long end, Mail mail) {

@@ -14,31 +14,51 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
- * The first sampling of an epoch. The new mentions of each name are annealed into entities. Old
- * entities are looked at if one of their mentions was revised, if the last epoch left them
- * restless, or if it is their turn to be reviewed under a new model.
+ * The first sampling of an epoch. New mentions join the old entities that {@link Route} has chosen,
+ * and the other new mentions of each name are annealed into entities. Old entities are also looked
+ * at if one of their mentions was revised, if the last epoch left them restless, or if it is their
+ * turn to be reviewed under a new model.
  *
  * @param review which entities to review, or null
  */
 record Gather(Context context, Slice review) implements Stage {
+  /** In place of keys: the entity is sampled again, and then probes by all of its own. */
+  private static final long[] RESAMPLE = {};
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
-    Long2ObjectMap<LongPredicate> restless = restless(shard);
+    Long2ObjectMap<long[]> restless = restless(shard);
+    LongSet reworked = new LongOpenHashSet();
     Unsealing.clear(shard);
     mail.byKey(
         Channels.REVISIONS,
         Revision::read,
         (entity, revisions) -> {
           restless.remove(entity);
+          reworked.add(entity);
           revise(owner.load(entity), revisions, owner, mail);
+        });
+    mail.byKey(
+        Channels.VISITS,
+        Visit::read,
+        (host, visits) -> {
+          if (reworked.contains(host) || restless.get(host) == RESAMPLE) {
+            // It will not be what they were scored against. They meet it in the next round.
+            resolve(host, visits.stream().map(Gather::notCompared).toList(), owner);
+          } else {
+            long[] keys = restless.remove(host);
+            new Attachment(host, visits, owner).run(keys == null ? new long[0] : keys);
+          }
         });
     restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), owner));
     mail.byKey(
@@ -46,17 +66,17 @@ record Gather(Context context, Slice review) implements Stage {
     owner.report(tally);
   }
 
+  private static Arrival notCompared(Visit visit) {
+    return new Arrival(visit.entity(), visit.row(), null);
+  }
+
   /** The entities to look at again, and by which keys. */
-  private Long2ObjectMap<LongPredicate> restless(Shard shard) {
-    Long2ObjectMap<LongPredicate> restless = new Long2ObjectRBTreeMap<>();
+  private Long2ObjectMap<long[]> restless(Shard shard) {
+    Long2ObjectMap<long[]> restless = new Long2ObjectRBTreeMap<>();
     shard.scan(
         Tables.RESTLESS,
         (entity, row) -> {
-          restless.put(
-              entity,
-              row.length == 0
-                  ? Owner.ALL_KEYS
-                  : new LongOpenHashSet(new ByteReader(row).longs())::contains);
+          restless.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
           return true;
         });
     if (!restless.isEmpty()) {
@@ -70,7 +90,7 @@ record Gather(Context context, Slice review) implements Stage {
           first + review.first(span),
           first + review.last(span),
           (entity, row) -> {
-            restless.put(entity, Owner.ALL_KEYS);
+            restless.put(entity, RESAMPLE);
             return true;
           });
     }
@@ -96,22 +116,36 @@ record Gather(Context context, Slice review) implements Stage {
     }
   }
 
-  private void revisit(long id, LongPredicate probes, Owner owner) {
+  private void revisit(long id, long[] keys, Owner owner) {
     StoredEntity entity = owner.load(id);
-    if (entity != null) { // A decision may have retired it after it was left restless.
-      if (review != null && Unsealing.isDoubtfulAfterRefit(entity.parts())) {
-        owner.unseal(entity.parts());
-      }
-      owner.sample(SuperEntity.of(id, List.of(entity), probes), Sampler::reconsiderAll);
+    if (entity == null) {
+      return; // A decision has retired it after it was left restless.
     }
+    if (keys != RESAMPLE && !Tune.RES) {
+      owner.probe(entity, id, new LongOpenHashSet(keys)::contains);
+      return;
+    }
+    if (review != null && Unsealing.isDoubtfulAfterRefit(entity.parts())) {
+      owner.unseal(entity.parts());
+    }
+    owner.sample(SuperEntity.of(id, List.of(entity), Owner.ALL_KEYS), Sampler::reconsiderAll);
   }
 
   private static void resolve(long home, List<Arrival> arrivals, Owner owner) {
-    arrivals.sort(Comparator.comparingLong(Arrival::handle));
     List<Part> mentions = new ArrayList<>(arrivals.size());
-    arrivals.forEach(arrival -> mentions.add(arrival.toPart(owner.model())));
-    List<Whole> singletons = Sampler.lineUp(mentions);
+    LongSet nearMisses = new LongOpenHashSet(0);
+    boolean compared = true;
+    for (Arrival arrival : arrivals) {
+      mentions.add(arrival.toPart(owner.model()));
+      if (arrival.nearMisses() == null) {
+        compared = false;
+      } else {
+        nearMisses.addAll(LongArrayList.wrap(arrival.nearMisses()));
+      }
+    }
+    mentions.sort(Comparator.comparingLong(Part::handle));
+    LongPredicate probes = compared ? nearMisses::contains : Owner.ALL_KEYS;
     owner.sample(
-        new SuperEntity(home, List.of(), singletons, false, Owner.ALL_KEYS), Sampler::place);
+        new SuperEntity(home, List.of(), Sampler.lineUp(mentions), false, probes), Sampler::place);
   }
 }

@@ -1,10 +1,10 @@
 package coref.inference.rounds;
 
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rows.Tables;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
-import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import java.util.List;
@@ -36,13 +36,15 @@ record Offer(Context context) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
-    Table entities = context.tables().entities();
     long[] offers = {0};
     mail.byKey(
         Channels.PAIRS,
         Pair::read,
         (entity, pairs) -> {
-          byte[] row = shard.get(entities, entity);
+          byte[] row =
+              context.attaching()
+                  ? Route.Waiting.of(shard.get(Tables.ARRIVALS, entity)).asEntity(entity, context)
+                  : shard.get(context.tables().entities(), entity);
           // Two entities of over half the limit cannot merge, and this is the smaller of its pairs.
           if (row != null && row.length <= context.settings().entityBytes() / 2) {
             offers[0] += offer(entity, row, Candidate.best(pairs), mail);

@@ -46,6 +46,16 @@ final class Outcomes {
     mail.post(Channels.PAGE_MOVES, page).fixed64(entity);
   }
 
+  /** Notes the keys by which the entity probes in the next round. */
+  static void unsettle(long entity, long[] keys, Mail mail) {
+    mail.post(Channels.UNSETTLED, entity).bytes(new ByteWriter().longs(keys).toBytes());
+  }
+
+  /** If no round follows, keeps those keys for the next epoch. */
+  static void carryOver(Shard shard, Mail mail) {
+    mail.each(Channels.UNSETTLED, (entity, in) -> shard.put(Tables.RESTLESS, entity, in.bytes()));
+  }
+
   static void apply(Context context, Shard shard, Mail mail) {
     Lookup lookup = new Lookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, mail);

@@ -32,7 +32,6 @@ record Own(Context context) implements Stage {
     Owner owner = new Owner(context, shard, mail);
     mail.byKey(
         Channels.VISITS, Visit::read, (host, visits) -> sample(host, visits, shard, owner, tally));
-    Unlisted.listAll(context, shard, mail);
     owner.report(tally);
   }
 
@@ -41,9 +40,6 @@ record Own(Context context) implements Stage {
     boolean hosted = visits.get(0).stays();
     if (hosted && visits.size() == 1 && visits.get(0).otherKeys().length == 0) {
       return;
-    }
-    if (hosted) {
-      Unlisted.remove(host, context, shard);
     }
     List<StoredEntity> entities = new ArrayList<>();
     LongSet probes = new LongOpenHashSet(4);
@@ -57,12 +53,10 @@ record Own(Context context) implements Stage {
         probes.add(visit.keys()[0]);
       }
       boolean waits = !hosted || visit.otherKeys().length > 0;
-      if (waits && entities.get(entities.size() - 1).size() >= LARGE) {
-        tally.add(Counts.LARGE_WAITING, 1);
+      long size = entities.get(entities.size() - 1).size();
+      if (waits && size >= LARGE) {
+        tally.add(Counts.LARGE_WAITING, size);
       }
-    }
-    if (hosted && Joining.tryAll(visits, entities, probes, context, owner)) {
-      return;
     }
     owner.sample(
         SuperEntity.of(host, entities, probes::contains),

@@ -7,7 +7,6 @@ import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Postings.Curiosity;
-import coref.inference.rounds.Postings.News;
 import coref.inference.rows.Assignment;
 import coref.inference.rows.Ids;
 import coref.inference.rows.Tables;
@@ -140,7 +139,7 @@ final class Owner {
       if (redirects && retired.successor() != Ids.NONE) {
         absorbed.add(Absorbed.of(entity));
       }
-      postings(entity.id(), group.host).update(listed(entity), List.of(), NO_KEYS, Curiosity.NONE);
+      postings(entity.id(), group.host).update(entity.parts(), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
       List<Absorbed> its = new ArrayList<>(absorbed);
@@ -168,12 +167,7 @@ final class Owner {
     }
     boolean shrank = parts.size() - joined < old.size();
     if (joined == 0 && !shrank && !group.rewrite) {
-      if (context.lists(forebear)) {
-        postings(id, group.host).update(old, old, group.probes, Curiosity.NONE);
-      } else {
-        postings(id, group.host)
-            .tell(News.ADDS, Part.keysOf(old), Postings.rank(old), group.probes);
-      }
+      probe(forebear, group.host, group.probes);
       return;
     }
     List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
@@ -184,11 +178,24 @@ final class Owner {
     }
     Postings postings = postings(id, group.host);
     if (forebear != null) {
-      postings.update(listed(forebear), sealed, group.probes, curiosity(forebear, whole, shrank));
-    } else if (context.looking() && context.round() == 0) {
-      Unlisted.add(postings, sealed, shard);
+      unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
+    } else if (!Tune.ALL && parts.size() == 1 && parts.get(0).entity() == Ids.NONE) {
+      unsettle(id, postings.update(old, sealed, group.probes, Curiosity.AMONG_CHANGED));
     } else {
-      postings.update(List.of(), sealed, ALL_KEYS, Curiosity.ALL);
+      unsettle(id, postings.update(old, sealed, ALL_KEYS, Curiosity.ALL));
+    }
+  }
+
+  /** Has an entity that did not change look for candidates, by those of the keys that it holds. */
+  void probe(StoredEntity entity, long host, LongPredicate keys) {
+    List<Part> parts = entity.parts();
+    unsettle(entity.id(), postings(entity.id(), host).update(parts, parts, keys, Curiosity.NONE));
+  }
+
+  /** The first sampling is always followed by a round, but a round may be the epoch's last. */
+  private void unsettle(long entity, long[] probing) {
+    if (context.round() > 0 && probing.length > 0 && Tune.CARRY) {
+      Outcomes.unsettle(entity, probing, mail);
     }
   }
 
@@ -220,34 +227,25 @@ final class Owner {
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return Curiosity.ALL;
     }
-    // Newcomers have just looked by their keys, and bring word of their near misses.
-    boolean looked =
-        context.looking()
-            && context.round() > 0
-            && after.parts().stream()
-                .allMatch(part -> part.entity() == before.id() || part.fresh() == part.size());
-    return looked ? Curiosity.NONE : Curiosity.NEW;
-  }
-
-  /** The parts whose keys the index lists for the entity. */
-  private List<Part> listed(StoredEntity entity) {
-    return context.lists(entity) ? entity.parts() : List.of();
+    // New mentions have probed by their own keys already, and bring those of their near misses.
+    boolean attached =
+        after.parts().stream()
+            .allMatch(part -> part.entity() == before.id() || part.entity() == Ids.NONE);
+    return attached && context.round() == 0 ? Tune.HOST : Curiosity.NEW;
   }
 
   Postings postings(long entity, long host) {
     return new Postings(context, mail, entity, host);
   }
 
-  /** Records that entities which no snapshot or index knows have become part of the host. */
-  void join(StoredEntity host, List<StoredEntity> newcomers, Whole joined, long gained) {
-    for (StoredEntity newcomer : newcomers) {
-      Outcomes.retire(newcomer.id(), Ids.NONE, mail);
-      newcomer.parts().forEach(part -> assign(part, host.id()));
-      effort.merge(newcomer.size());
+  /** Records that new mentions have joined the host, with no search. */
+  void attach(StoredEntity host, List<Part> mentions, Whole joined) {
+    for (Part mention : mentions) {
+      assign(mention, host.id());
+      effort.merge(1);
     }
+    gain += joined.summary().score() - host.summary().score();
     store(host.id(), StoredEntity.row(joined.parts(), joined.summary(), true, context.epoch()));
-    entitiesMade -= newcomers.size();
-    gain += gained;
   }
 
   /** Most entities are sampled at home, and nobody else reads them before the next stage. */

@@ -4,7 +4,6 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -16,9 +15,6 @@ import java.util.List;
  * of any neighbourhood finds its host at home, so every round makes progress.
  */
 record Place(Context context) implements Stage {
-  /** How many keys of each edge that is not followed are looked at again. */
-  private static final int KEYS_AGAIN = 2;
-
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     mail.byKey(
@@ -27,24 +23,15 @@ record Place(Context context) implements Stage {
 
   private void place(long entity, List<Edge> edges, Shard shard, Mail mail, Tally tally) {
     Edge best = Collections.max(edges, Edge.WEAKEST_FIRST);
-    if (best.gain() == Edge.NEAR) {
-      return;
-    }
     boolean leaves = best.host() != entity && best.gain() > 0;
-    LongArrayList otherKeys = new LongArrayList();
-    for (Edge edge : edges) {
-      if (edge.gain() == Edge.NEAR
-          || (edge.host() != entity && !(leaves && edge.host() == best.host()))) {
-        otherKeys.addElements(0, edge.keys(), 0, Math.min(KEYS_AGAIN, edge.keys().length));
-      }
-    }
+    edges.removeIf(edge -> edge.host() == entity || (leaves && edge.host() == best.host()));
+    long[] otherKeys = Edge.firstKeys(edges);
     if (leaves) {
-      Unlisted.remove(entity, context, shard);
       byte[] row = shard.get(context.tables().entities(), entity);
-      new Visit(entity, row, best.keys(), best.gain(), otherKeys.toLongArray())
+      new Visit(entity, row, best.keys(), best.gain(), otherKeys)
           .travel(best.host(), shard, mail, tally);
     } else {
-      new Visit(entity, new byte[0], new long[0], 0, otherKeys.toLongArray()).send(entity, mail);
+      new Visit(entity, new byte[0], new long[0], 0, otherKeys).send(entity, mail);
     }
   }
 }

@@ -4,6 +4,7 @@ import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -18,7 +19,9 @@ record Postings(Context context, Mail mail, long entity, long host) {
 
   private static final int PROBES = 4;
   private static final int INSISTS = 8;
-  private static final int FLAGS = 4;
+  private static final int ONLY_CHANGED = 16;
+  private static final int STORED = 32;
+  private static final int FLAGS = 6;
 
   /** What an entity says of a key. */
   enum News {
@@ -26,7 +29,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
     REMOVES,
     /** It holds the key, and may or may not have said so before. */
     HOLDS,
-    /** It holds the key, but is not to be listed. */
+    /** A new mention holds the key, and asks who else does. */
     LOOKS;
 
     private static final News[] ALL = values();
@@ -35,6 +38,11 @@ record Postings(Context context, Mail mail, long entity, long host) {
   /** By which of its rare keys an entity looks for candidates. */
   enum Curiosity {
     NONE,
+    /**
+     * By its new keys, however many hold them, but only among the entities that post them too. Its
+     * new mentions have been compared with the others already.
+     */
+    AMONG_CHANGED,
     NEW,
     ALL
   }
@@ -43,7 +51,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
   record Posting(long entity, int flags, int company) {
     /** An entity that the index lists, and that has no news. */
     static Posting stored(long entity, int rank) {
-      return new Posting(entity, rank << FLAGS | News.HOLDS.ordinal(), 0);
+      return new Posting(entity, rank << FLAGS | STORED | News.HOLDS.ordinal(), 0);
     }
 
     static Posting read(ByteReader in) {
@@ -59,6 +67,11 @@ record Postings(Context context, Mail mail, long entity, long host) {
     /** Whether it looks for candidates in a block of so many. */
     boolean probes(long holders) {
       return (flags & (holders <= RARE ? PROBES : INSISTS)) != 0;
+    }
+
+    /** Whether it has been compared with the other before. */
+    boolean skips(Posting other) {
+      return (flags & ONLY_CHANGED) != 0 && (other.flags & STORED) != 0;
     }
 
     int rank() {
@@ -81,40 +94,51 @@ record Postings(Context context, Mail mail, long entity, long host) {
 
   /**
    * Posts the difference between the entity's parts before and after, either of which may be none.
+   * Returns the keys by which it looks for candidates.
    *
    * @param insists keys by which it looks for candidates, however many hold them
    */
-  void update(List<Part> before, List<Part> after, LongPredicate insists, Curiosity curiosity) {
+  long[] update(List<Part> before, List<Part> after, LongPredicate insists, Curiosity curiosity) {
     long[] had = Part.keysOf(before);
     long[] has = after == before ? had : Part.keysOf(after);
     int rank = rank(after);
     boolean reranked = rank != rank(before);
+    LongArrayList probing = new LongArrayList(0);
     for (int i = 0, j = 0; i < had.length || j < has.length; ) {
       int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
       long key = order < 0 ? had[i] : has[j];
-      int probes =
-          order < 0
-              ? 0
-              : probes(
-                  insists.test(key),
-                  curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW));
+      Curiosity byKey = order > 0 || curiosity == Curiosity.ALL ? curiosity : Curiosity.NONE;
+      int probes = order < 0 ? 0 : probes(insists.test(key), byKey);
       if (order != 0 || probes != 0 || reranked) {
         post(key, order < 0 ? News.REMOVES : order > 0 ? News.ADDS : News.HOLDS, probes, rank);
+      }
+      if (probes != 0) {
+        probing.add(key);
       }
       i += order <= 0 ? 1 : 0;
       j += order >= 0 ? 1 : 0;
     }
+    return probing.toLongArray();
   }
 
-  /** Posts the same news of each key, and looks for candidates only by those that it insists on. */
-  void tell(News news, long[] keys, int rank, LongPredicate insists) {
+  /** Posts the same news of each key. */
+  void tell(News news, long[] keys, int rank, LongPredicate insists, Curiosity curiosity) {
     for (long key : keys) {
-      post(key, news, probes(insists.test(key), false), rank);
+      post(key, news, probes(insists.test(key), curiosity), rank);
     }
   }
 
-  private int probes(boolean insists, boolean ifRare) {
-    return context.rescoring() ? 0 : insists ? PROBES | INSISTS : ifRare ? PROBES : 0;
+  private int probes(boolean insists, Curiosity curiosity) {
+    if (context.rescoring()) {
+      return 0;
+    }
+    return insists
+        ? PROBES | INSISTS
+        : switch (curiosity) {
+          case NONE -> 0;
+          case AMONG_CHANGED -> PROBES | INSISTS | ONLY_CHANGED;
+          case NEW, ALL -> PROBES;
+        };
   }
 
   private void post(long key, News news, int probes, int rank) {

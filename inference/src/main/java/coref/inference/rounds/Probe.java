@@ -1,6 +1,5 @@
 package coref.inference.rounds;
 
-import coref.inference.rounds.Postings.News;
 import coref.inference.rounds.Postings.Posting;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
@@ -38,6 +37,9 @@ record Probe(Context context, boolean pairing) implements Stage {
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
+    if (!pairing) {
+      Outcomes.carryOver(shard, mail);
+    }
     Table keys = context.tables().keys();
     long[] pairs = {0};
     mail.byKey(
@@ -45,8 +47,9 @@ record Probe(Context context, boolean pairing) implements Stage {
         Posting::read,
         (key, news) -> {
           byte[] stored = shard.get(keys, key);
-          if (stored == null && news.size() == 1 && news.get(0).news() == News.LOOKS) {
-            return; // As for most keys: nobody else holds it.
+          if (context.attaching()) {
+            pairs[0] += stored == null ? 0 : answer(key, Block.of(stored, List.of()), news, mail);
+            return;
           }
           Block block = Block.of(stored, news);
           byte[] row = block.toRow();
@@ -64,15 +67,30 @@ record Probe(Context context, boolean pairing) implements Stage {
     tally.add(Counts.PAIRS, pairs[0]);
   }
 
+  /** Tells new mentions of the entities that hold their key. Returns how many pairs that made. */
+  private int answer(long key, Block block, List<Posting> mentions, Mail mail) {
+    int pairs = 0;
+    for (Posting mention : mentions) {
+      int[] places = others(key, block, mention);
+      long[] hosts = new long[places.length];
+      Arrays.setAll(hosts, i -> block.listed().get(places[i]).entity());
+      if (hosts.length > 0) {
+        new Pair(key, block.holders() + 1, hosts).send(mention.entity(), mail);
+      }
+      pairs += hosts.length;
+    }
+    return pairs;
+  }
+
   /** Returns how many pairs it made. */
   private int pair(long key, Block block, int prober, Mail mail) {
     Posting ours = block.listed().get(prober);
     LongArrayList hosts = new LongArrayList(Math.min(prober + 1, Block.CAP));
     int visitors = 0;
-    for (int other : others(key, block, prober)) {
+    for (int other : others(key, block, ours)) {
       Posting theirs = block.listed().get(other);
       boolean probes = theirs.probes(block.holders());
-      if (other == prober || (probes && ours.company() == theirs.company())) {
+      if (other == prober || ours.skips(theirs) || (probes && ours.company() == theirs.company())) {
         continue;
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
@@ -90,7 +108,7 @@ record Probe(Context context, boolean pairing) implements Stage {
   }
 
   /** The places in the block that the prober looks at. */
-  private int[] others(long key, Block block, int prober) {
+  private int[] others(long key, Block block, Posting prober) {
     List<Posting> listed = block.listed();
     if (block.holders() <= Block.CAP) {
       return FIRST_PLACES[listed.size()];
@@ -103,7 +121,7 @@ record Probe(Context context, boolean pairing) implements Stage {
       return FIRST_PLACES[largest];
     }
     int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS);
-    long seed = context.seed(key ^ listed.get(prober).entity());
+    long seed = context.seed(key ^ prober.entity());
     for (int draw = 0; draw < OTHERS; draw++) {
       others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), listed.size());
     }

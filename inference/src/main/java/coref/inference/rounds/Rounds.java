@@ -7,18 +7,11 @@ import coref.inference.stage.Tally;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The search of one epoch: a first sampling by name, then rounds until they stop paying. */
+/** The search of one epoch: attaching, a first sampling, then rounds until they stop paying. */
 final class Rounds {
-  /** Attaching a mention, the merge that it brings about, and what follows from that. */
-  private static final int ALWAYS_WORTHWHILE = 3;
-
-  /** Another round follows one that made this share of the epoch's gain. It makes a tenth of it. */
-  private static final double WORTHWHILE_SHARE = 2e-3;
-
   private final Pipeline workers;
   private final List<Tally> rounds = new ArrayList<>();
   private Context context;
-  private boolean regrouping;
 
   private Rounds(Pipeline workers, Context context) {
     this.workers = workers;
@@ -26,12 +19,16 @@ final class Rounds {
   }
 
   /** Returns the tally of the first sampling, and of each round after it. */
-  static List<Tally> search(Pipeline workers, Context context, Slice review) {
+  static List<Tally> search(
+      Pipeline workers, Context context, Stage revisions, Slice review, StoppingRule rule) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Tally());
-    search.run(new Gather(context, review));
+    if (context.attaching()) {
+      search.attach(revisions);
+    }
+    search.run(new Gather(search.context, review));
     if (context.settings().placement() == Settings.Placement.EDGES) {
-      search.followEdges();
+      search.followEdges(rule);
     } else {
       search.scatter();
     }
@@ -42,14 +39,13 @@ final class Rounds {
   static List<Tally> regroup(Pipeline workers, Context context) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Tally());
-    search.regrouping = true;
     search.run(new Regroup(context));
-    search.followEdges();
+    search.followEdges(StoppingRule.ONE_ROUND);
     return search.rounds;
   }
 
   /**
-   * One round, which carries nothing over, on the {@link Pair}s that two stages find. The first may
+   * One round on the {@link Pair}s that two stages find. The first may
    * sample entities too.
    */
   static List<Tally> once(Pipeline workers, Context context, Stage first, Stage second) {
@@ -67,14 +63,24 @@ final class Rounds {
     return search.rounds;
   }
 
-  private void followEdges() {
+  /** Scores the new mentions against old entities, and sends each to its owner. */
+  private void attach(Stage revisions) {
+    if (run(new Probe(context, true)).get(Counts.PAIRS) > 0) {
+      run(new Offer(context));
+      run(new Score(context));
+    }
+    run(new Route(context).then(revisions));
+    context = context.with(Context.Mode.LISTING);
+  }
+
+  private void followEdges(StoppingRule rule) {
     while (true) {
-      if (!isWorthwhile()) {
+      if (!rule.goesOn(rounds)) {
         end();
         return;
       }
       Tally probed = run(new Probe(context, true));
-      boolean paired = probed.get(Counts.PAIRS) > 0 || context.looking();
+      boolean paired = probed.get(Counts.PAIRS) > 0;
       if (!paired || context.round() == context.settings().rounds()) {
         if (paired || current().get(Counts.PAGES_MOVED) > 0) {
           run(new Finish(context, paired));
@@ -83,16 +89,15 @@ final class Rounds {
       }
       beginRound();
       run(new Offer(context));
-      if (run(new Score(context)).get(Counts.EDGES) == 0 && !context.looking()) {
+      if (run(new Score(context)).get(Counts.EDGES) == 0) {
         return;
       }
       run(new Place(context));
       run(new Own(context));
-      context = context.with(Context.Mode.LISTING);
     }
   }
 
-  /** Applies the last outcomes. The pairs that they would lead to are dropped, not carried over. */
+  /** Applies the last outcomes. The probes that they would lead to are kept for the next epoch. */
   private void end() {
     if (current().get(Counts.PAGES_MOVED) > 0) {
       run(new Probe(context, false));
@@ -110,17 +115,6 @@ final class Rounds {
     }
     run(new Finish(context, false));
     run(new Finish(context, false));
-  }
-
-  private boolean isWorthwhile() {
-    if (regrouping) {
-      return context.round() == 0 || current().get(Counts.LARGE_WAITING) > 0;
-    }
-    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
-    // Two halves of a giant gain no more by merging than two mentions do, and matter far more.
-    return context.round() < ALWAYS_WORTHWHILE
-        || current().get(Counts.LARGE_WAITING) > 0
-        || current().get(Counts.GAIN) > WORTHWHILE_SHARE * gained;
   }
 
   private void beginRound() {

@@ -106,13 +106,13 @@ record Score(Context context) implements Stage {
         edges.add(
             new Edge(copy.entity(), host, best.before(copy.keys()), room > 0 ? best.gain : 0));
         room -= copy.row().length;
-      } else if (best.near && context.looking()) {
-        Edge near = new Edge(copy.entity(), host, copy.keys(), Edge.NEAR);
-        near.send(context.lists(theirs.entity) ? host : copy.entity(), mail);
+      } else if (best.near && context.attaching()) {
+        new Edge(copy.entity(), host, copy.keys(), Edge.NEAR).send(copy.entity(), mail);
       }
     }
     edges.forEach(edge -> edge.send(edge.visitor(), mail));
-    if (!edges.isEmpty()) {
+    // While mentions attach, no entity travels, so a host need not be told to stay.
+    if (!edges.isEmpty() && !context.attaching()) {
       Collections.max(edges, Edge.WEAKEST_FIRST).send(host, mail);
     }
     return edges.size();

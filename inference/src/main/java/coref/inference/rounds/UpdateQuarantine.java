@@ -67,9 +67,7 @@ record UpdateQuarantine(Resolution previous, Models models, Recovery recovery) i
       return;
     }
     Unsealing.clear(shard);
-    if (previous.restless() > 0) {
-      shard.clear(Tables.RESTLESS);
-    }
+    shard.clear(Tables.RESTLESS);
     if (recovery.quarantines()) {
       mail.each(
           Channels.SUSPECTS, (key, in) -> editor.markChanged(editor.lookup.handleOf(in.string())));

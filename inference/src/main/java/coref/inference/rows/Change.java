@@ -24,8 +24,13 @@ public record Change(Assignment before, Mention replaced) {
     return out.toBytes();
   }
 
+  /** Whether the row is that of a mention that no snapshot has. */
+  public static boolean isNew(byte[] row) {
+    return row.length == 0;
+  }
+
   public static Change fromRow(byte[] row) {
-    if (row.length == 0) {
+    if (isNew(row)) {
       return NEW;
     }
     ByteReader in = new ByteReader(row);

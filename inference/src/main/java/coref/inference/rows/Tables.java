@@ -34,8 +34,8 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
    */
   public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
 
-  /** Entity id to its keys, for each new entity that the key index does not list yet. */
-  public static final Table UNLISTED = new Table(6, "unlisted", Kind.SCRATCH);
+  /** Handle to the summary of each new mention, while its candidates are being scored. */
+  public static final Table ARRIVALS = new Table(6, "arrivals", Kind.SCRATCH);
 
   /** Handle to {@link Quarantined}, for each mention that is resolved as a placeholder. */
   public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);

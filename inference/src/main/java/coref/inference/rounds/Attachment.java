@@ -1,0 +1,100 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.Sealing;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Whole;
+import coref.inference.rounds.Owner.SuperEntity;
+import coref.model.Summary;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The commonest super-entity of a day: an old entity, and new mentions that would gain by joining
+ * it. Each is a proposal whose exact delta the owner computes again, since others may have joined
+ * first. If all gain and none contradicts, that needs only the entity's sum. Otherwise the sampler
+ * takes the entity apart into its mentions, and may also split it.
+ */
+final class Attachment {
+  private static final Comparator<Visit> BEST_FIRST =
+      Comparator.comparingLong(Visit::gain).reversed().thenComparingLong(Visit::entity);
+
+  private final StoredEntity host;
+  private final List<Visit> visits;
+  private final List<Part> mentions = new ArrayList<>();
+  private final Owner owner;
+
+  /** The keys of the mentions' other edges: the host may now want to merge with their ends. */
+  private final LongSet probes = new LongOpenHashSet(4);
+
+  Attachment(long host, List<Visit> visits, Owner owner) {
+    this.host = owner.load(host);
+    this.visits = visits;
+    this.owner = owner;
+    visits.sort(BEST_FIRST);
+    for (Visit visit : visits) {
+      mentions.add(Part.arrival(visit.entity(), visit.row(), owner.model()));
+      probes.addAll(LongArrayList.wrap(visit.otherKeys()));
+    }
+  }
+
+  /** Afterwards the host also probes by these keys, if it still holds them. */
+  void run(long[] carriedOver) {
+    probes.addAll(LongArrayList.wrap(carriedOver));
+    if (carriedOver.length > 0 || !joinAll()) {
+      sample();
+    }
+  }
+
+  private boolean joinAll() {
+    List<Part> parts = new ArrayList<>(host.parts());
+    parts.addAll(mentions);
+    long size = host.size() + mentions.size();
+    boolean resized =
+        size > Tune.RESIZE && Long.highestOneBit(size) != Long.highestOneBit(host.size());
+    if (resized || !Sealing.areFew(parts)) {
+      return false;
+    }
+    Summary sum = host.ownSum();
+    long dissent = sum.dissent();
+    for (Part mention : mentions) {
+      long apart = sum.score();
+      sum.add(mention.summary());
+      if (sum.score() <= apart || sum.dissent() > dissent) {
+        return false;
+      }
+    }
+    owner.attach(host, mentions, new Whole(parts, sum, false));
+    LongSet keys = new LongOpenHashSet(Part.keysOf(mentions));
+    visits.forEach(visit -> keys.removeAll(LongArrayList.wrap(visit.keys())));
+    keys.addAll(probes);
+    owner
+        .postings(host.id(), host.id())
+        .tell(
+            Postings.News.HOLDS,
+            keys.toLongArray(),
+            Postings.rank(size),
+            probes::contains,
+            Tune.HOST);
+    return true;
+  }
+
+  private void sample() {
+    List<Whole> start = new ArrayList<>(List.of(host.whole()));
+    mentions.forEach(mention -> start.add(Whole.of(mention)));
+    owner.sample(
+        new SuperEntity(host.id(), List.of(host), start, false, probes::contains),
+        sampler -> {
+          for (int i = 0; i < visits.size(); i++) {
+            int part = host.parts().size() + i;
+            if (!sampler.follow(part, 0, visits.get(i).keys()[0])) {
+              sampler.reconsider(part);
+            }
+          }
+        });
+  }
+}

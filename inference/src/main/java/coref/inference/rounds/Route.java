@@ -1,0 +1,78 @@
+package coref.inference.rounds;
+
+import coref.inference.hierarchy.Part;
+import coref.inference.hierarchy.StoredEntity;
+import coref.inference.rows.Tables;
+import coref.inference.stage.Mail;
+import coref.inference.stage.Shard;
+import coref.inference.stage.Stage;
+import coref.inference.stage.Tally;
+import coref.model.ByteReader;
+import coref.model.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Gives each new mention to exactly one owner: the old entity of its strongest edge, or else the
+ * home of its name. It does for mentions what {@link Place} does for entities.
+ */
+record Route(Context context) implements Stage {
+  private static final long[] NO_KEYS = {};
+
+  /**
+   * A row of {@link Tables#ARRIVALS}.
+   *
+   * @param probes whether the mention has asked the key index for candidates
+   */
+  record Waiting(long home, boolean probes, byte[] summary) {
+    static Waiting of(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      return new Waiting(in.fixed64(), in.varint() == 1, in.bytes());
+    }
+
+    byte[] toRow() {
+      ByteWriter out = new ByteWriter(summary.length + 12);
+      return out.fixed64(home).varint(probes ? 1 : 0).bytes(summary).toBytes();
+    }
+
+    /** As an entity of its own, which is how it is scored. */
+    byte[] asEntity(long handle, Context context) {
+      Part part = Part.arrival(handle, summary, null);
+      return StoredEntity.row(List.of(part), null, false, context.epoch());
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    LongSet sent = new LongOpenHashSet();
+    mail.byKey(
+        Channels.EDGES,
+        Edge::read,
+        (handle, edges) -> {
+          Waiting waiting = Waiting.of(shard.get(Tables.ARRIVALS, handle));
+          Edge best = Collections.max(edges, Edge.WEAKEST_FIRST);
+          if (best.gain() > 0) {
+            edges.remove(best);
+            new Visit(handle, waiting.summary(), best.keys(), best.gain(), Edge.firstKeys(edges))
+                .send(best.host(), mail);
+          } else {
+            new Arrival(handle, waiting.summary(), Edge.firstKeys(edges))
+                .send(waiting.home(), mail);
+          }
+          sent.add(handle);
+        });
+    shard.scan(
+        Tables.ARRIVALS,
+        (handle, row) -> {
+          if (!sent.contains(handle)) {
+            Waiting waiting = Waiting.of(row);
+            new Arrival(handle, waiting.summary(), waiting.probes() ? NO_KEYS : null)
+                .send(waiting.home(), mail);
+          }
+          return true;
+        });
+    shard.clear(Tables.ARRIVALS);
+  }
+}
