@@ -37,7 +37,7 @@ final class Attachment {
     this.owner = owner;
     visits.sort(BEST_FIRST);
     for (Visit visit : visits) {
-      mentions.add(Part.arrival(visit.entity(), visit.row(), owner.model()));
+      mentions.add(visit.toArrival().toPart(owner.model()));
       probes.addAll(LongArrayList.wrap(visit.otherKeys()));
     }
   }
@@ -54,8 +54,7 @@ final class Attachment {
     List<Part> parts = new ArrayList<>(host.parts());
     parts.addAll(mentions);
     long size = host.size() + mentions.size();
-    boolean resized =
-        size > Tune.RESIZE && Long.highestOneBit(size) != Long.highestOneBit(host.size());
+    boolean resized = size > 2 && Long.highestOneBit(size) != Long.highestOneBit(host.size());
     if (resized || !Sealing.areFew(parts)) {
       return false;
     }
@@ -74,12 +73,7 @@ final class Attachment {
     keys.addAll(probes);
     owner
         .postings(host.id(), host.id())
-        .tell(
-            Postings.News.HOLDS,
-            keys.toLongArray(),
-            Postings.rank(size),
-            probes::contains,
-            Tune.HOST);
+        .tell(Postings.News.HOLDS, keys.toLongArray(), Postings.rank(size), probes::contains);
     return true;
   }
 

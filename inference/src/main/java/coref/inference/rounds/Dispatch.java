@@ -1,7 +1,6 @@
 package coref.inference.rounds;
 
 import coref.inference.hierarchy.Part;
-import coref.inference.rounds.Postings.Curiosity;
 import coref.inference.rounds.Postings.News;
 import coref.inference.rounds.Route.Waiting;
 import coref.inference.rows.Change;
@@ -51,11 +50,11 @@ record Dispatch(Context context) implements Stage {
     }
     for (int i = 0; i < arrivals.size(); i++) {
       Arrival arrival = arrivals.get(i);
-      Waiting waiting = new Waiting(homes.of(i), !homes.isHot(i), arrival.summary());
-      shard.put(Tables.ARRIVALS, arrival.handle(), waiting.toRow());
-      if (waiting.probes()) {
+      shard.put(
+          Tables.ARRIVALS, arrival.handle(), new Waiting(homes.of(i), arrival.summary()).toRow());
+      if (!homes.isHot(i)) {
         new Postings(context, mail, arrival.handle(), arrival.handle())
-            .tell(News.LOOKS, keys.get(i), 0, Owner.ALL_KEYS, Curiosity.NONE);
+            .tell(News.LOOKS, keys.get(i), 0, Owner.ALL_KEYS);
       }
     }
   }

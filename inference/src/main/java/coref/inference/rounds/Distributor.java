@@ -63,9 +63,10 @@ public final class Distributor {
     // If no fit is near, mentions are summarized in the task that admits them.
     boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));
     long read = totals.get(Read.READ);
+    // Most mentions of an epoch that doubles the corpus would find no old entity to join.
     boolean attaching =
         read > 0
-            && read * 100 <= previous.mentions() * Tune.ATTACH
+            && read <= previous.mentions()
             && recovery == null
             && settings.placement() == Settings.Placement.EDGES;
     Mode mode = attaching ? Mode.ATTACHING : Mode.LISTING;

@@ -14,13 +14,11 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /**
  * The first sampling of an epoch. New mentions join the old entities that {@link Route} has chosen,
@@ -31,7 +29,7 @@ import java.util.function.LongPredicate;
  * @param review which entities to review, or null
  */
 record Gather(Context context, Slice review) implements Stage {
-  /** In place of keys: the entity is sampled again, and then probes by all of its own. */
+  /** With no keys to probe by, an entity is sampled again, and then probes by all of its own. */
   private static final long[] RESAMPLE = {};
 
   @Override
@@ -52,11 +50,12 @@ record Gather(Context context, Slice review) implements Stage {
         Channels.VISITS,
         Visit::read,
         (host, visits) -> {
-          if (reworked.contains(host) || restless.get(host) == RESAMPLE) {
+          long[] keys = restless.get(host);
+          if (reworked.contains(host) || (keys != null && keys.length == 0)) {
             // It will not be what they were scored against. They meet it in the next round.
-            resolve(host, visits.stream().map(Gather::notCompared).toList(), owner);
+            resolve(host, visits.stream().map(Visit::toArrival).toList(), owner);
           } else {
-            long[] keys = restless.remove(host);
+            restless.remove(host);
             new Attachment(host, visits, owner).run(keys == null ? new long[0] : keys);
           }
         });
@@ -64,10 +63,6 @@ record Gather(Context context, Slice review) implements Stage {
     mail.byKey(
         Channels.ARRIVALS, Arrival::read, (home, arrivals) -> resolve(home, arrivals, owner));
     owner.report(tally);
-  }
-
-  private static Arrival notCompared(Visit visit) {
-    return new Arrival(visit.entity(), visit.row(), null);
   }
 
   /** The entities to look at again, and by which keys. */
@@ -121,7 +116,7 @@ record Gather(Context context, Slice review) implements Stage {
     if (entity == null) {
       return; // A decision has retired it after it was left restless.
     }
-    if (keys != RESAMPLE && !Tune.RES) {
+    if (keys.length > 0) {
       owner.probe(entity, id, new LongOpenHashSet(keys)::contains);
       return;
     }
@@ -133,19 +128,10 @@ record Gather(Context context, Slice review) implements Stage {
 
   private static void resolve(long home, List<Arrival> arrivals, Owner owner) {
     List<Part> mentions = new ArrayList<>(arrivals.size());
-    LongSet nearMisses = new LongOpenHashSet(0);
-    boolean compared = true;
-    for (Arrival arrival : arrivals) {
-      mentions.add(arrival.toPart(owner.model()));
-      if (arrival.nearMisses() == null) {
-        compared = false;
-      } else {
-        nearMisses.addAll(LongArrayList.wrap(arrival.nearMisses()));
-      }
-    }
+    arrivals.forEach(arrival -> mentions.add(arrival.toPart(owner.model())));
     mentions.sort(Comparator.comparingLong(Part::handle));
-    LongPredicate probes = compared ? nearMisses::contains : Owner.ALL_KEYS;
+    List<Whole> singletons = Sampler.lineUp(mentions);
     owner.sample(
-        new SuperEntity(home, List.of(), Sampler.lineUp(mentions), false, probes), Sampler::place);
+        new SuperEntity(home, List.of(), singletons, false, Owner.ALL_KEYS), Sampler::place);
   }
 }

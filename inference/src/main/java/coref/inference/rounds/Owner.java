@@ -179,8 +179,6 @@ final class Owner {
     Postings postings = postings(id, group.host);
     if (forebear != null) {
       unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
-    } else if (!Tune.ALL && parts.size() == 1 && parts.get(0).entity() == Ids.NONE) {
-      unsettle(id, postings.update(old, sealed, group.probes, Curiosity.AMONG_CHANGED));
     } else {
       unsettle(id, postings.update(old, sealed, ALL_KEYS, Curiosity.ALL));
     }
@@ -194,7 +192,7 @@ final class Owner {
 
   /** The first sampling is always followed by a round, but a round may be the epoch's last. */
   private void unsettle(long entity, long[] probing) {
-    if (context.round() > 0 && probing.length > 0 && Tune.CARRY) {
+    if (context.round() > 0 && probing.length > 0) {
       Outcomes.unsettle(entity, probing, mail);
     }
   }
@@ -231,7 +229,7 @@ final class Owner {
     boolean attached =
         after.parts().stream()
             .allMatch(part -> part.entity() == before.id() || part.entity() == Ids.NONE);
-    return attached && context.round() == 0 ? Tune.HOST : Curiosity.NEW;
+    return attached && context.round() == 0 ? Curiosity.NONE : Curiosity.NEW;
   }
 
   Postings postings(long entity, long host) {

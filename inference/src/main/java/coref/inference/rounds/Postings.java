@@ -19,9 +19,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
 
   private static final int PROBES = 4;
   private static final int INSISTS = 8;
-  private static final int ONLY_CHANGED = 16;
-  private static final int STORED = 32;
-  private static final int FLAGS = 6;
+  private static final int FLAGS = 4;
 
   /** What an entity says of a key. */
   enum News {
@@ -38,11 +36,6 @@ record Postings(Context context, Mail mail, long entity, long host) {
   /** By which of its rare keys an entity looks for candidates. */
   enum Curiosity {
     NONE,
-    /**
-     * By its new keys, however many hold them, but only among the entities that post them too. Its
-     * new mentions have been compared with the others already.
-     */
-    AMONG_CHANGED,
     NEW,
     ALL
   }
@@ -51,7 +44,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
   record Posting(long entity, int flags, int company) {
     /** An entity that the index lists, and that has no news. */
     static Posting stored(long entity, int rank) {
-      return new Posting(entity, rank << FLAGS | STORED | News.HOLDS.ordinal(), 0);
+      return new Posting(entity, rank << FLAGS | News.HOLDS.ordinal(), 0);
     }
 
     static Posting read(ByteReader in) {
@@ -67,11 +60,6 @@ record Postings(Context context, Mail mail, long entity, long host) {
     /** Whether it looks for candidates in a block of so many. */
     boolean probes(long holders) {
       return (flags & (holders <= RARE ? PROBES : INSISTS)) != 0;
-    }
-
-    /** Whether it has been compared with the other before. */
-    boolean skips(Posting other) {
-      return (flags & ONLY_CHANGED) != 0 && (other.flags & STORED) != 0;
     }
 
     int rank() {
@@ -107,8 +95,12 @@ record Postings(Context context, Mail mail, long entity, long host) {
     for (int i = 0, j = 0; i < had.length || j < has.length; ) {
       int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
       long key = order < 0 ? had[i] : has[j];
-      Curiosity byKey = order > 0 || curiosity == Curiosity.ALL ? curiosity : Curiosity.NONE;
-      int probes = order < 0 ? 0 : probes(insists.test(key), byKey);
+      int probes =
+          order < 0
+              ? 0
+              : probes(
+                  insists.test(key),
+                  curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW));
       if (order != 0 || probes != 0 || reranked) {
         post(key, order < 0 ? News.REMOVES : order > 0 ? News.ADDS : News.HOLDS, probes, rank);
       }
@@ -121,24 +113,15 @@ record Postings(Context context, Mail mail, long entity, long host) {
     return probing.toLongArray();
   }
 
-  /** Posts the same news of each key. */
-  void tell(News news, long[] keys, int rank, LongPredicate insists, Curiosity curiosity) {
+  /** Posts the same news of each key, and looks for candidates only by those that it insists on. */
+  void tell(News news, long[] keys, int rank, LongPredicate insists) {
     for (long key : keys) {
-      post(key, news, probes(insists.test(key), curiosity), rank);
+      post(key, news, probes(insists.test(key), false), rank);
     }
   }
 
-  private int probes(boolean insists, Curiosity curiosity) {
-    if (context.rescoring()) {
-      return 0;
-    }
-    return insists
-        ? PROBES | INSISTS
-        : switch (curiosity) {
-          case NONE -> 0;
-          case AMONG_CHANGED -> PROBES | INSISTS | ONLY_CHANGED;
-          case NEW, ALL -> PROBES;
-        };
+  private int probes(boolean insists, boolean ifRare) {
+    return context.rescoring() ? 0 : insists ? PROBES | INSISTS : ifRare ? PROBES : 0;
   }
 
   private void post(long key, News news, int probes, int rank) {

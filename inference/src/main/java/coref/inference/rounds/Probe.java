@@ -90,7 +90,7 @@ record Probe(Context context, boolean pairing) implements Stage {
     for (int other : others(key, block, ours)) {
       Posting theirs = block.listed().get(other);
       boolean probes = theirs.probes(block.holders());
-      if (other == prober || ours.skips(theirs) || (probes && ours.company() == theirs.company())) {
+      if (other == prober || (probes && ours.company() == theirs.company())) {
         continue;
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {

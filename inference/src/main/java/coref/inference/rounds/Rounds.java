@@ -44,10 +44,7 @@ final class Rounds {
     return search.rounds;
   }
 
-  /**
-   * One round on the {@link Pair}s that two stages find. The first may
-   * sample entities too.
-   */
+  /** One round on the {@link Pair}s that two stages find. The first may sample entities too. */
   static List<Tally> once(Pipeline workers, Context context, Stage first, Stage second) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Tally());

@@ -19,22 +19,15 @@ import java.util.List;
  * home of its name. It does for mentions what {@link Place} does for entities.
  */
 record Route(Context context) implements Stage {
-  private static final long[] NO_KEYS = {};
-
-  /**
-   * A row of {@link Tables#ARRIVALS}.
-   *
-   * @param probes whether the mention has asked the key index for candidates
-   */
-  record Waiting(long home, boolean probes, byte[] summary) {
+  /** A row of {@link Tables#ARRIVALS}. */
+  record Waiting(long home, byte[] summary) {
     static Waiting of(byte[] row) {
       ByteReader in = new ByteReader(row);
-      return new Waiting(in.fixed64(), in.varint() == 1, in.bytes());
+      return new Waiting(in.fixed64(), in.bytes());
     }
 
     byte[] toRow() {
-      ByteWriter out = new ByteWriter(summary.length + 12);
-      return out.fixed64(home).varint(probes ? 1 : 0).bytes(summary).toBytes();
+      return new ByteWriter(summary.length + 12).fixed64(home).bytes(summary).toBytes();
     }
 
     /** As an entity of its own, which is how it is scored. */
@@ -46,30 +39,26 @@ record Route(Context context) implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
-    LongSet sent = new LongOpenHashSet();
+    LongSet attached = new LongOpenHashSet();
     mail.byKey(
         Channels.EDGES,
         Edge::read,
         (handle, edges) -> {
-          Waiting waiting = Waiting.of(shard.get(Tables.ARRIVALS, handle));
           Edge best = Collections.max(edges, Edge.WEAKEST_FIRST);
           if (best.gain() > 0) {
             edges.remove(best);
-            new Visit(handle, waiting.summary(), best.keys(), best.gain(), Edge.firstKeys(edges))
+            byte[] summary = Waiting.of(shard.get(Tables.ARRIVALS, handle)).summary();
+            new Visit(handle, summary, best.keys(), best.gain(), Edge.firstKeys(edges))
                 .send(best.host(), mail);
-          } else {
-            new Arrival(handle, waiting.summary(), Edge.firstKeys(edges))
-                .send(waiting.home(), mail);
+            attached.add(handle);
           }
-          sent.add(handle);
         });
     shard.scan(
         Tables.ARRIVALS,
         (handle, row) -> {
-          if (!sent.contains(handle)) {
+          if (!attached.contains(handle)) {
             Waiting waiting = Waiting.of(row);
-            new Arrival(handle, waiting.summary(), waiting.probes() ? NO_KEYS : null)
-                .send(waiting.home(), mail);
+            new Arrival(handle, waiting.summary()).send(waiting.home(), mail);
           }
           return true;
         });

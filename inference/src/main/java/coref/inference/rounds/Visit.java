@@ -9,6 +9,7 @@ import coref.model.ByteReader;
 /**
  * An entity that goes to the owner of a super-entity for one round.
  *
+ * @param entity or the handle of a new mention, whose packed summary is then the row
  * @param row the entity, or no bytes if it is the host and stays at home
  * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
@@ -29,6 +30,11 @@ record Visit(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) 
 
   static Visit read(ByteReader in) {
     return new Visit(in.key(), in.bytes(), in.keys(), in.varint(), in.keys());
+  }
+
+  /** Of a new mention. */
+  Arrival toArrival() {
+    return new Arrival(entity, row);
   }
 
   boolean stays() {

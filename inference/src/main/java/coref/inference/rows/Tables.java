@@ -29,8 +29,8 @@ public record Tables(Table assignments, Table entities, Table pages, Table keys)
   public static final Table CHANGES = new Table(4, "changes", Kind.SCRATCH);
 
   /**
-   * Entity id to the keys by which it has candidates that no round has scored yet. An empty row
-   * stands for all of its keys.
+   * Entity id to the keys by which it has candidates that no round has scored yet. An empty row has
+   * it sampled again, and stands for all of its keys.
    */
   public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
 

@@ -92,6 +92,9 @@ final class UnsealingTest {
         parts.addAll(old.parts());
       }
       mail.each(Channels.ARRIVALS, (home, in) -> parts.add(Arrival.read(in).toPart(owner.model())));
+      mail.each(
+          Channels.VISITS,
+          (host, in) -> parts.add(Visit.read(in).toArrival().toPart(owner.model())));
       List<Whole> all = List.of(Whole.of(parts, owner.model()));
       owner.keep(new SuperEntity(0, before, all, true, Owner.NO_KEYS));
       owner.report(tally);
