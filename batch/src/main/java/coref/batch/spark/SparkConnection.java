@@ -42,6 +42,8 @@ final class SparkConnection {
 
   /** With a null master, the one that spark-submit was given. */
   static JavaSparkContext open(String master, Map<String, String> settings) throws IOException {
+    // Before a context starts, since an older Spark would bury the message in its log.
+    requireSupported(org.apache.spark.package$.MODULE$.SPARK_VERSION());
     SparkConf conf = new SparkConf();
     if (master != null) {
       conf.setMaster(master);
@@ -52,27 +54,26 @@ final class SparkConnection {
     conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
     String address = conf.get("spark.master");
     requireListening(address);
-    JavaSparkContext spark;
     try {
-      spark = new JavaSparkContext(conf);
+      return new JavaSparkContext(conf);
     } catch (Exception e) { // Scala throws checked exceptions without declaring them.
       throw new IOException(cannotStart(address, reason(e)), e);
     }
+  }
+
+  /**
+   * Explains a failure that came before the first executor. When no master accepts an application,
+   * Spark may return its context all the same, and stops it on another thread.
+   */
+  static void requireAccepted(JavaSparkContext spark) throws IOException {
     if (spark.sc().isStopped()) {
-      throw new IOException(cannotStart(address, "the master did not accept it"));
+      throw new IOException(cannotStart(spark.master(), "the master did not accept it"));
     }
-    try {
-      requireSupported(spark.version());
-    } catch (IOException e) {
-      spark.close();
-      throw e;
-    }
-    return spark;
   }
 
   private static String cannotStart(String master, String reason) {
     String advice =
-        master.startsWith(STANDALONE)
+        master.startsWith(STANDALONE) && !reason.contains("memory")
             ? " A master accepts only a driver of its own version, with its spark.authenticate"
                 + " settings: set SPARK_HOME to the cluster's Spark."
             : "";

@@ -46,6 +46,8 @@ public final class SparkResolve implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ResolveOptions options;
 
+  private boolean hadExecutor;
+
   public static void main(String[] args) {
     int code = ExitCodes.configure(new CommandLine(new SparkResolve())).execute(args);
     // YARN takes any call of exit, in a driver that runs on the cluster, for a failure.
@@ -58,7 +60,14 @@ public final class SparkResolve implements Callable<Integer> {
   public Integer call() throws Exception {
     options.check();
     try (JavaSparkContext spark = SparkConnection.open(options.master, options.sparkSettings)) {
-      run(spark, HadoopFiles.of(spark));
+      try {
+        run(spark, HadoopFiles.of(spark));
+      } catch (IOException | RuntimeException e) {
+        if (!hadExecutor) {
+          SparkConnection.requireAccepted(spark);
+        }
+        throw e;
+      }
     } catch (Exception e) { // Scala throws checked exceptions without declaring them.
       throw explained(e);
     }
@@ -81,6 +90,7 @@ public final class SparkResolve implements Callable<Integer> {
         Progress progress = new Progress(err)) {
       progress.doing("waiting for an executor");
       long heap = SparkConnection.probe(spark, inputs.get(0), out);
+      hadExecutor = true;
       progress.doing("converting the inputs");
       List<InputFile> ndjson =
           SparkInputs.asNdjson(spark, inputs, options.input, out, err::println);

@@ -10,6 +10,7 @@ import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Secret;
 import coref.model.BadInputException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,7 +54,8 @@ final class ExternalMasterTest {
 
   @Test
   void anotherVersionIsNamed() throws Exception {
-    HttpServer pages = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer pages =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     pages.createContext(
         "/",
         exchange -> {

@@ -120,7 +120,7 @@ final class TextSum {
       long ours = words.tallyOf(other.words.tokenAt(i), positions[i]);
       product += Bag.sum(ours) * Bag.sum(other.words.tallyAt(i));
     }
-    return squared + other.squared + 2 * sign * product;
+    return squared + other.squared + 2L * sign * product;
   }
 
   /**
@@ -131,7 +131,11 @@ final class TextSum {
     Arrays.setAll(
         ranked, i -> (words.tokenAt(i) / Bag.sum(words.tallyAt(i))) << 32 | words.tokenAt(i));
     Arrays.sort(ranked);
-    return Arrays.stream(ranked).limit(most).map(entry -> Hashes.of(name, (int) entry)).toArray();
+    return Arrays.stream(ranked)
+        .limit(most)
+        .mapToInt(entry -> (int) entry)
+        .mapToLong(token -> Hashes.of(name, token))
+        .toArray();
   }
 
   void writeTo(ByteWriter out, TextSum whole) {

@@ -69,7 +69,7 @@ public final class WordCounts {
       long whole = Marks.wholeName(name.words(), mention.type() == Mention.Type.PERSON);
       long count = 1L << NAME_BITS | 1L << Math.floorMod(Hashes.of(whole, 0), NAME_BITS);
       for (String word : name.words()) {
-        long key = Field.token(Marks.WORD, word) & ~1L | type;
+        long key = (Field.token(Marks.WORD, word) & ~1L) | type;
         if (counts.size() < MAX_WORDS || counts.containsKey(key)) {
           add(key, count);
         }
@@ -79,7 +79,7 @@ public final class WordCounts {
     /** Adds what another counter has {@linkplain #counts found} of one word. */
     public void add(long word, long count) {
       long before = counts.get(word);
-      counts.put(word, (before & ~NAMES) + (count & ~NAMES) | (before | count) & NAMES);
+      counts.put(word, ((before & ~NAMES) + (count & ~NAMES)) | ((before | count) & NAMES));
     }
 
     public Long2LongMap counts() {
@@ -161,7 +161,9 @@ public final class WordCounts {
         (word, count) -> {
           if ((word & 1) == t && weights.rarities().get(word, -1) < 0) {
             // Were it much commoner among these entities, their sample would have listed it.
-            weights.rarities().put(word, Math.max(bySample - 1, rarity.applyAsDouble(count)));
+            weights
+                .rarities()
+                .put(word, Math.max(bySample - 1, rarity.applyAsDouble((double) count)));
           }
         });
     return weights.withUnlistedWord(rest);

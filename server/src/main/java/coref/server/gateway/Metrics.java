@@ -98,7 +98,7 @@ final class Metrics {
         .callback(
             gauge -> {
               for (Damage.Kind kind : Damage.Kind.values()) {
-                gauge.call(damage.ifCurrentAt(snapshot.get()).count(kind), kind.label());
+                gauge.call((double) damage.ifCurrentAt(snapshot.get()).count(kind), kind.label());
               }
             })
         .register(registry);

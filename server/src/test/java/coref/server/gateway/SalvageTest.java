@@ -121,8 +121,8 @@ class SalvageTest {
     List<List<String>> list = salvage();
 
     Map<String, String> after = assignment();
-    long gone = before.size() - after.size();
-    assertThat(gone).isBetween(before.size() / 4L, before.size() / 2L);
+    int gone = before.size() - after.size();
+    assertThat(gone).isBetween(before.size() / 4, before.size() / 2);
     assertThat(lost().at("/last_salvage/mentions").asLong()).isEqualTo(gone);
     assertThat(before).containsAllEntriesOf(after);
     assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
