@@ -21,3 +21,22 @@ entity, whose old id then led to the second.
 needs no renaming. For the feed of changes, an entity's home already learns at the end of each epoch where its mentions went. So
 `History` now points each retired id at the entity that holds most of them, with no further exchange. What remains is harmless:
 an entity that is sealed into another and parts again within one epoch has a new id, to which the old one leads.
+
+## It was not enough
+
+The checker then saw an entity of six mentions change its id with no change of members, once in 30 runs. So we stopped reasoning about cases and counted them:
+`DecisionsTest.anEntityThatEndsAnEpochWithTheSameMentionsKeepsItsId` makes random decisions and revisions among 400 mentions. With `-Depochs=2000 -Dseed=1`, and counting
+instead of failing:
+
+| | entities that changed | unchanged ones with another id |
+| --- | --- | --- |
+| `Absorbed` | 35,161 | 21 |
+| **`Transfer`** | 35,079 | 0 |
+
+Of the 21, 15 had a new id and the old one was retired, 3 had a new id while the old one lived on with other mentions, and 3 had another entity's old id.
+The common cause: each round judged by where mentions were *in that round*, and one marked mention could not stand for the others.
+
+Now a row lists, for each mention or sealed sub-entity that has moved in this epoch, its entity in the last snapshot. `Lineage` counts by that, and treats a retired id like any other claim.
+One rule replaces the special case. It costs about 17 bytes for each published mention that moves, until its row is next written, and no exchange.
+
+**What is left.** An epoch that is taken in several passes forgets the origins between them. The old id then leads to the new one.

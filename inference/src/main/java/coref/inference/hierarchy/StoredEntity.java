@@ -18,12 +18,12 @@ import java.util.List;
  * parts are unpacked when asked for.
  *
  * <pre>
- * members   {@link Members}
- * stamp     the epoch that wrote the row, and whether the id had been published
- * absorbed  if the stamp says so: how many, and each {@link Absorbed}
- * sum       the summary of all the parts; left out if they are few and none is sealed
- * mentions  for each listed handle: whether it is fresh, and its summary
- * sealed    for each sub-entity: its number of pages, its fresh count, its keys and its summary
+ * members    {@link Members}
+ * stamp      the epoch that wrote the row, and whether the id had been published
+ * transfers  if the stamp says so: how many, and each {@link Transfer}
+ * sum        the summary of all the parts; left out if they are few and none is sealed
+ * mentions   for each listed handle: whether it is fresh, and its summary
+ * sealed     for each sub-entity: its number of pages, its fresh count, its keys and its summary
  * </pre>
  *
  * <p>If there is a sum, the parts' summaries refer to its values and do not repeat them. The
@@ -36,7 +36,7 @@ public final class StoredEntity {
   private static final int SUMMED_FROM = 3;
 
   private static final int PUBLISHED = 1;
-  private static final int HAS_ABSORBED = 2;
+  private static final int HAS_TRANSFERS = 2;
   private static final int FLAGS = 2;
 
   private static final byte[] LEFT_OUT = new byte[0];
@@ -47,7 +47,7 @@ public final class StoredEntity {
   private final long stamp;
   private final boolean current;
   private final boolean published;
-  private final List<Absorbed> absorbed = new ArrayList<>(0);
+  private final List<Transfer> transfers = new ArrayList<>(0);
   private final byte[] sum;
   private final ByteReader rest;
   private Summary summary;
@@ -64,8 +64,8 @@ public final class StoredEntity {
     stamp = rest.varint();
     current = stamp >> FLAGS == epoch;
     published = !current || (stamp & PUBLISHED) != 0;
-    for (int left = (stamp & HAS_ABSORBED) == 0 ? 0 : rest.count(); left > 0; left--) {
-      absorbed.add(Absorbed.readFrom(rest));
+    for (int left = (stamp & HAS_TRANSFERS) == 0 ? 0 : rest.count(); left > 0; left--) {
+      transfers.add(Transfer.readFrom(rest));
     }
     sum = rest.bytes();
   }
@@ -80,7 +80,7 @@ public final class StoredEntity {
   }
 
   public static byte[] row(
-      List<Part> parts, Summary sum, List<Absorbed> absorbed, boolean published, long epoch) {
+      List<Part> parts, Summary sum, List<Transfer> transfers, boolean published, long epoch) {
     List<Part> mentions = new ArrayList<>(parts.size());
     List<Part> sealed = new ArrayList<>(0);
     List<Page> pages = new ArrayList<>(0);
@@ -93,10 +93,10 @@ public final class StoredEntity {
     ByteWriter out = new ByteWriter();
     new Members(handles, pages).writeTo(out);
     out.varint(
-        epoch << FLAGS | (published ? PUBLISHED : 0) | (absorbed.isEmpty() ? 0 : HAS_ABSORBED));
-    if (!absorbed.isEmpty()) {
-      out.varint(absorbed.size());
-      absorbed.forEach(one -> one.writeTo(out));
+        epoch << FLAGS | (published ? PUBLISHED : 0) | (transfers.isEmpty() ? 0 : HAS_TRANSFERS));
+    if (!transfers.isEmpty()) {
+      out.varint(transfers.size());
+      transfers.forEach(one -> one.writeTo(out));
     }
     boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
     out.bytes(summed ? Part.pack(sum) : LEFT_OUT);
@@ -132,8 +132,8 @@ public final class StoredEntity {
     long[] handles = Members.readHandles(row);
     Members.forEachPage(row, page -> {});
     long stamp = row.varint();
-    for (long left = (stamp & HAS_ABSORBED) == 0 ? 0 : row.varint(); left > 0; left--) {
-      var unused = Absorbed.readFrom(row);
+    for (long left = (stamp & HAS_TRANSFERS) == 0 ? 0 : row.varint(); left > 0; left--) {
+      var unused = Transfer.readFrom(row);
     }
     long sumBytes = row.varint();
     if (sumBytes > maxBytes) {
@@ -141,7 +141,7 @@ public final class StoredEntity {
     }
     ByteWriter out = new ByteWriter();
     new Members(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
-    row.copy((int) sumBytes, out.varint(stamp & ~HAS_ABSORBED).varint(sumBytes));
+    row.copy((int) sumBytes, out.varint(stamp & ~HAS_TRANSFERS).varint(sumBytes));
     if (sumBytes == 0) {
       row.copyRest(out); // Fewer than SUMMED_FROM mentions.
     }
@@ -157,9 +157,9 @@ public final class StoredEntity {
     return published;
   }
 
-  /** The ids that were retired into it in this epoch. */
-  public List<Absorbed> absorbed() {
-    return current ? absorbed : List.of();
+  /** Its mentions that the last snapshot had in other entities. */
+  public List<Transfer> transfers() {
+    return current ? transfers : List.of();
   }
 
   public long size() {

@@ -1,10 +1,10 @@
 package coref.inference.rounds;
 
-import coref.inference.hierarchy.Absorbed;
 import coref.inference.hierarchy.Lineage;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
+import coref.inference.hierarchy.Transfer;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Postings.Curiosity;
 import coref.inference.rows.Assignment;
@@ -19,7 +19,6 @@ import coref.inference.stage.Tally;
 import coref.model.Model;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -130,30 +129,25 @@ final class Owner {
     }
     Lineage lineage = new Lineage(group.before, after);
     entitiesMade += after.size() - group.before.size();
-    List<Absorbed> absorbed = new ArrayList<>(0);
-    group.before.forEach(entity -> absorbed.addAll(entity.absorbed()));
     for (Lineage.Retired retired : lineage.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
-      if (redirects && retired.successor() != Ids.NONE) {
-        absorbed.add(Absorbed.of(entity));
-      }
       postings(entity.id(), group.host).update(entity.parts(), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
-      List<Absorbed> its = new ArrayList<>(absorbed);
-      List<Part> parts = after.get(heir).parts();
-      its.removeIf(one -> !one.goesWith(parts));
-      record(group, lineage.forebear(heir), after.get(heir), its);
+      record(group, lineage, heir, after.get(heir));
     }
   }
 
-  private void record(
-      SuperEntity group, StoredEntity forebear, Whole whole, List<Absorbed> absorbed) {
+  private void record(SuperEntity group, Lineage lineage, int heir, Whole whole) {
+    StoredEntity forebear = lineage.forebear(heir);
     List<Part> parts = whole.parts();
     List<Part> old = forebear == null ? List.of() : forebear.parts();
-    long revived = forebear == null ? revive(absorbed, parts, group) : Ids.NONE;
+    long revived = lineage.revived(heir);
+    if (revived != Ids.NONE) {
+      Outcomes.revive(revived, mail);
+    }
     long id =
         forebear != null
             ? forebear.id()
@@ -166,13 +160,15 @@ final class Owner {
       }
     }
     boolean shrank = parts.size() - joined < old.size();
-    if (joined == 0 && !shrank && !group.rewrite) {
+    if (joined == 0 && !shrank && !group.rewrite && !lineage.holdsOtherIds(heir)) {
       probe(forebear, group.host, group.probes);
       return;
     }
-    List<Part> sealed = Sealing.seal(id, parts, model, handles -> writePage(group, id, handles));
+    List<Transfer> transfers = lineage.transfers(heir);
+    List<Part> sealed =
+        Sealing.seal(id, parts, model, handles -> writePage(group, id, handles, transfers));
     boolean published = forebear == null ? revived != Ids.NONE : forebear.published();
-    store(id, StoredEntity.row(sealed, whole.summary(), absorbed, published, context.epoch()));
+    store(id, StoredEntity.row(sealed, whole.summary(), transfers, published, context.epoch()));
     if (isNewlyDivided(forebear, whole) && Unsealing.hidesContradictions(sealed)) {
       unseal(sealed);
     }
@@ -208,18 +204,6 @@ final class Owner {
         && Long.highestOneBit(after.summary().dissent()) > before.summary().dissent();
   }
 
-  /** Takes the id that the parts are owed out of the list, if an earlier stage retired one. */
-  private long revive(List<Absorbed> absorbed, List<Part> parts, SuperEntity group) {
-    for (Absorbed one : absorbed) {
-      if (one.isOwedTo(parts) && group.before.stream().noneMatch(old -> old.id() == one.id())) {
-        absorbed.remove(one);
-        Outcomes.revive(one.id(), mail);
-        return one.id();
-      }
-    }
-    return Ids.NONE;
-  }
-
   private Curiosity curiosity(StoredEntity before, Whole after, boolean shrank) {
     // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
@@ -243,7 +227,10 @@ final class Owner {
       effort.merge(1);
     }
     gain += joined.summary().score() - host.summary().score();
-    store(host.id(), StoredEntity.row(joined.parts(), joined.summary(), true, context.epoch()));
+    store(
+        host.id(),
+        StoredEntity.row(
+            joined.parts(), joined.summary(), host.transfers(), true, context.epoch()));
   }
 
   /** Most entities are sampled at home, and nobody else reads them before the next stage. */
@@ -264,10 +251,14 @@ final class Owner {
     }
   }
 
-  private long writePage(SuperEntity group, long entity, long[] handles) {
+  private long writePage(SuperEntity group, long entity, long[] handles, List<Transfer> transfers) {
     long page = MemberPages.write(handles, group.host, context, shard);
     for (long handle : handles) {
       Outcomes.assign(handle, new Assignment(entity, page), mail);
+    }
+    if (!transfers.isEmpty()) {
+      LongSet listed = new LongOpenHashSet(handles);
+      transfers.replaceAll(transfer -> transfer.afterSealing(listed, page));
     }
     return page;
   }

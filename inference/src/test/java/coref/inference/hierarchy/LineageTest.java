@@ -8,6 +8,7 @@ import coref.inference.rows.Ids;
 import coref.model.Summary;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,61 @@ final class LineageTest {
     StoredEntity emptied = stored(4, true, parts(4, 1, 0));
     assertThat(new Lineage(List.of(emptied), List.of()).retired())
         .containsExactly(new Lineage.Retired(emptied, Ids.NONE));
+  }
+
+  @Test
+  void mentionsThatWereMergedAwayGetTheirIdBackEvenFromANewEntity() {
+    StoredEntity host =
+        holding(1, true, List.of(moved(2, 21, true), moved(2, 22, false)), 11, 12, 13, 21, 22);
+    StoredEntity split = holding(9, false, List.of(moved(2, 23, false)), 23);
+    Lineage lineage =
+        new Lineage(
+            List.of(host, split),
+            List.of(whole(some(host, 11, 12, 13)), whole(join(some(host, 21, 22), split.parts()))));
+    assertThat(lineage.forebear(0)).isSameAs(host);
+    assertThat(lineage.revived(1)).isEqualTo(2);
+    assertThat(lineage.retired()).containsExactly(new Lineage.Retired(split, 2));
+    assertThat(lineage.transfers(0)).isEmpty();
+    assertThat(lineage.transfers(1)).isEmpty();
+  }
+
+  @Test
+  void anIdDoesNotLeaveWithMentionsThatItGainedInThisEpoch() {
+    StoredEntity host =
+        holding(1, true, List.of(moved(2, 21, false), moved(2, 22, false)), 11, 21, 22);
+    Lineage lineage =
+        new Lineage(List.of(host), List.of(whole(some(host, 21, 22)), whole(some(host, 11))));
+    assertThat(lineage.forebear(1)).isSameAs(host);
+    assertThat(lineage.revived(0)).as("another entity has that id").isEqualTo(Ids.NONE);
+  }
+
+  @Test
+  void aRetiredIdThatGoesToAnotherEntityLeavesARowThatIsOtherwiseUnchanged() {
+    StoredEntity host = holding(1, true, List.of(moved(2, 21, true)), 11, 21);
+    StoredEntity split =
+        holding(9, false, List.of(moved(2, 22, false), moved(2, 23, false)), 22, 23);
+    Lineage lineage = new Lineage(List.of(host, split), List.of(host.whole(), split.whole()));
+    assertThat(lineage.revived(1)).isEqualTo(2);
+    assertThat(lineage.holdsOtherIds(0)).isTrue();
+    assertThat(lineage.transfers(0)).containsExactly(moved(2, 21, false));
+  }
+
+  private static Transfer moved(long from, long handle, boolean holdsId) {
+    return new Transfer(from, handle, Ids.NONE, 1, holdsId);
+  }
+
+  private static StoredEntity holding(
+      long id, boolean published, List<Transfer> transfers, long... handles) {
+    List<Part> parts =
+        LongStream.of(handles).mapToObj(handle -> Part.mention(id, handle, MENTION, 0)).toList();
+    byte[] row = StoredEntity.row(parts, whole(parts).summary(), transfers, published, 1);
+    return new StoredEntity(id, row, MODEL, 1);
+  }
+
+  private static List<Part> some(StoredEntity entity, long... handles) {
+    return entity.parts().stream()
+        .filter(part -> LongStream.of(handles).anyMatch(handle -> handle == part.handle()))
+        .toList();
   }
 
   private static StoredEntity stored(long id, boolean published, List<Part> parts) {

@@ -163,6 +163,33 @@ final class DecisionsTest {
     assertThat(resolver.at(alone).successor(alone)).isEqualTo(Ids.NONE);
   }
 
+  /** Decisions and revisions take entities apart, and later rounds put many together again. */
+  @Test
+  void anEntityThatEndsAnEpochWithTheSameMentionsKeepsItsId() {
+    mentions.addAll(people.mentions("m", 300, 40));
+    Map<Set<String>, Long> before = idsByMembers(epoch(false));
+    for (int epoch = 0; epoch < Integer.getInteger("epochs", 100); epoch++) {
+      while (standing.size() > 30) {
+        revoke(standing.iterator().next());
+      }
+      IntStream.range(0, 20).forEach(i -> ruleAtRandom());
+      IntStream.range(0, 6).forEach(i -> reviseAtRandom());
+      mentions.addAll(people.mentions("n" + epoch + "-", epoch < 20 ? 5 : 0, 40));
+      Map<Set<String>, Long> after = idsByMembers(epoch(false));
+      before.keySet().retainAll(after.keySet());
+      assertThat(after).containsAllEntriesOf(before);
+      before = after;
+    }
+  }
+
+  private static Map<Set<String>, Long> idsByMembers(Map<String, Long> entityOf) {
+    Map<Long, Set<String>> members = new HashMap<>();
+    entityOf.forEach((id, entity) -> members.computeIfAbsent(entity, e -> new HashSet<>()).add(id));
+    Map<Set<String>, Long> ids = new HashMap<>();
+    members.forEach((entity, all) -> ids.put(all, entity));
+    return ids;
+  }
+
   @Test
   void aChainThatADifferentCutsIsReportedWholeUntilEitherIsRevoked() {
     add("m", 4, "Maria Okafor", MARIA);
