@@ -1,7 +1,6 @@
 package coref.store.answers;
 
 import coref.inference.stage.Sharding;
-import coref.inference.stage.Table;
 import coref.model.Hashes;
 import coref.model.Mention;
 import java.util.ArrayList;
@@ -14,13 +13,12 @@ import java.util.TreeSet;
  * A word under which names are filed in the {@link Lexicon}. It chooses the shard, so a search for
  * similar names asks one shard for each of its words. One of them has no typo.
  *
- * <p>Under an anchor a name's <i>place</i> is the first three letters of a partner, which is
- * another of its words. A name of one word is also anchored at each of its ends, of which a typo
- * harms only one, and its partners are its initials.
+ * <p>Under an anchor a name's <i>place</i> is the first four letters of a partner, which is another
+ * of its words. A name of one word is also anchored at each of its ends, of which a typo harms only
+ * one, and its partners are its initials.
  *
- * <p>A key is, from the top: 28 bits of the anchor; 15 for the place; and 20 bits of the name, with
- * its type. So keys that agree in two letters are one {@linkplain Table#GROUP_BITS group}. Of two
- * names with the same key, the later one replaces the other.
+ * <p>A key is, from the top: 25 bits of the anchor; 20 for the place; and 18 bits of the name, with
+ * its type. Of two names with the same key, one replaces the other.
  *
  * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
  * large cluster can hold. There an anchor has several parts, and a search asks them all.
@@ -32,8 +30,9 @@ record Anchor(String text, int part) {
   static final int SHARDS_A_PART = 512;
 
   private static final int LETTER_BITS = 5;
-  private static final int LETTERS = 3;
-  private static final int NAME_BITS = Table.GROUP_BITS - LETTER_BITS;
+  private static final int LETTERS = 4;
+  private static final int END_LETTERS = 3;
+  private static final int NAME_BITS = 18;
   private static final int LAST_LETTER = (1 << LETTER_BITS) - 1;
   private static final int LAST_PLACE = (1 << (LETTERS * LETTER_BITS)) - 1;
   private static final long NAME = (1L << NAME_BITS) - 1;
@@ -112,7 +111,7 @@ record Anchor(String text, int part) {
   }
 
   private static int headOf(int length) {
-    return Math.max(1, Math.min(LETTERS, (length - 1) / 2));
+    return Math.max(1, Math.min(END_LETTERS, (length - 1) / 2));
   }
 
   private static List<String> longest(SearchName name, int most) {
@@ -158,7 +157,7 @@ record Anchor(String text, int part) {
     Set<Range> ranges = new LinkedHashSet<>();
     List<String> partners = partners(name);
     for (String partner : partners) {
-      ranges.add(range(byHead(partner), LETTERS, List.of(partner)));
+      ranges.add(range(byHead(partner), LETTERS - 1, List.of(partner)));
       ranges.add(range(byHead(partner.substring(0, 1)), LETTERS, List.of()));
       if (SearchName.isMistypedMinor(partner)) {
         ranges.add(range(byHead(""), LETTERS, List.of()));
@@ -175,23 +174,26 @@ record Anchor(String text, int part) {
 
   /**
    * The places of the words that differ from this one by a typo in their first three letters: about
-   * 125. Trying them all is slower than a second entry by a word's last letters would be, but
+   * 160. Trying them all is slower than a second entry by a word's last letters would be, but
    * searches are few, and every new mention would pay for that entry.
    */
   static List<Range> rangesOfTypos(String word) {
-    int a = letter(word, 0);
-    int b = letter(word, 1);
-    int c = letter(word, 2);
-    int d = letter(word, 3);
-    Set<Integer> places =
-        new TreeSet<>(List.of(place(b, a, c), place(a, c, b), place(b, c, d), place(a, c, d)));
-    places.add(place(a, b, d));
-    for (int x = 1; x <= LAST_LETTER; x++) {
-      places.addAll(List.of(place(x, b, c), place(a, x, c), place(x, a, b), place(a, x, b)));
+    Set<Integer> places = new TreeSet<>();
+    for (int at = 0; at < LETTERS - 1 && at <= word.length(); at++) {
+      String before = word.substring(0, at);
+      String rest = word.substring(at, Math.min(word.length(), LETTERS + 1));
+      String after = rest.isEmpty() ? "" : rest.substring(1);
+      places.add(byHead(before + after));
+      if (!after.isEmpty()) {
+        places.add(byHead(before + after.charAt(0) + rest.charAt(0) + after.substring(1)));
+      }
+      // Digits have the codes of letters.
+      for (char letter = 'a'; letter <= 'z'; letter++) {
+        places.add(byHead(before + letter + rest));
+        places.add(byHead(before + letter + after));
+      }
     }
-    List<Range> ranges = new ArrayList<>(List.of(range(byHead(word), 2, List.of(word))));
-    places.forEach(place -> ranges.add(range(place, LETTERS, List.of(word))));
-    return ranges;
+    return places.stream().map(place -> range(place, LETTERS, List.of(word))).toList();
   }
 
   /** The places that agree with this one in so many letters. */
@@ -200,17 +202,13 @@ record Anchor(String text, int part) {
     return new Range(place & ~free, place | free, like);
   }
 
-  private static int byHead(String word) {
-    return place(letter(word, 0), letter(word, 1), letter(word, 2));
-  }
-
-  private static int place(int first, int second, int third) {
-    return (first << LETTER_BITS | second) << LETTER_BITS | third;
-  }
-
   /** Past the end of a word, a letter is 0. */
-  private static int letter(String word, int index) {
-    return index < word.length() ? word.charAt(index) % LAST_LETTER + 1 : 0;
+  private static int byHead(String word) {
+    int place = 0;
+    for (int i = 0; i < LETTERS; i++) {
+      place = place << LETTER_BITS | (i < word.length() ? word.charAt(i) % LAST_LETTER + 1 : 0);
+    }
+    return place;
   }
 
   /** What entries keep of a name: its words but this one, sorted. */
