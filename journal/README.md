@@ -63,6 +63,7 @@ and some throwaway prototypes from before this repository.
 - [Patches: write what changed in a row](patches.md)
 - [Searching by name without asking every shard](name-search.md)
 - [A search in one step](search-in-one-step.md)
+- [A lighter directory, and exact names first](a-lighter-directory.md)
 
 **The promises**
 

@@ -10,7 +10,7 @@ heap is 384 MB. We then went through every read.
 | a page of an entity | the shard loaded the whole row, summaries included, to get at the list of pages in front | the row is streamed, and only the wanted pages are kept |
 | a read of a *neighbouring* entity | a false positive of the key filter loaded the block that would hold the key, which may be a giant's | the index already knows that block's only key |
 | changes | an entity that fell apart was one entry, with a share for each piece | at most 1,000 shares an entry, about 10,000 a page and 16 KB a row |
-| search, mention, conflicts, decisions, exports | nothing: profiles are B+ trees, and the rest is paged by bytes | unchanged |
+| search, mention, conflicts, decisions, exports | nothing: profiles are short rows, and the rest is paged by bytes | unchanged |
 
 A mention's own list of decisions is still read whole, at 8 bytes each. It grows with the decisions, and not with the entity.
 

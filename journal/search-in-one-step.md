@@ -1,5 +1,7 @@
 # A search in one step
 
+This design was made for 125 times the target's rate of queries. [A lighter one](a-lighter-directory.md) has replaced it.
+
 **The problem.** On eight one-core nodes, 2,000 queries a second cut the catch-up from 1,154 mentions a core-second to 210. A round
 trip between two of those nodes costs about 1 ms of CPU, and [the first design](name-search.md) made eleven requests for a search, in four steps:
 the very name, similar names, their entities, the profiles. And with one name on a quarter of the corpus, narrowing it by city starved the epochs.

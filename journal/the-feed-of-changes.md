@@ -31,4 +31,4 @@ that. Then every cut of over a full epoch and a quarter came to take two passes,
 had shown, and 242 created with too few mentions.
 
 Adding the passes up afterwards cannot be exact: the counts do not say which mentions moved twice. So such an epoch notes, the first time that it touches a mention or an entity, what the last snapshot
-said of it (`Origins`), and the last pass writes the history from those notes. That costs it one more exchange, and an ordinary epoch nothing.
+said of it (`Origins`), and the last pass writes the history from those notes. That cost it one more exchange at first; now it shares the directory's.

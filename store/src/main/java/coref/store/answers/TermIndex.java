@@ -28,6 +28,7 @@ final class TermIndex {
 
   private static final int UNKNOWN_TERMS = 0;
   private static final int MAX_SCANNED = 1024;
+  private static final int RARE = 32;
   private static final byte[] EMPTY = {};
 
   /** All the positions before {@code next} that may hold an entity with the terms. */
@@ -42,21 +43,29 @@ final class TermIndex {
     return (int) (term >>> Byte.SIZE);
   }
 
-  /** Scans the rarest term, which is the one whose first positions reach furthest. */
+  /**
+   * The positions that have all the terms, found by scanning the rarest: the one whose first
+   * positions reach furthest. Those that have any one rare term are added, since the entity may
+   * have the other terms under another name.
+   */
   static Positions find(Rows rows, long list, long[] terms, long from) {
-    Positions rarest = scan(rows, list, code(terms[0]), from);
-    for (int i = 1; i < terms.length && rarest.next != END; i++) {
-      Positions other = scan(rows, list, code(terms[i]), from);
-      rarest = other.next > rarest.next ? other : rarest;
+    Positions unknown = scan(rows, list, UNKNOWN_TERMS, from);
+    LongSortedSet found = new LongRBTreeSet(unknown.sorted);
+    Positions rarest = null;
+    for (long term : terms) {
+      Positions some = scan(rows, list, code(term), from);
+      if (some.sorted.size() <= RARE) {
+        found.addAll(some.sorted);
+      }
+      rarest = rarest == null || some.next > rarest.next ? some : rarest;
     }
     for (int i = 0; terms.length > 1 && i < terms.length; i++) {
       long first = firstKey(list, code(terms[i]));
       rarest.sorted.removeIf((long position) -> rows.get(TABLE, first | position) == null);
     }
-    Positions unknown = scan(rows, list, UNKNOWN_TERMS, from);
+    found.addAll(rarest.sorted);
     long next = Math.min(rarest.next, unknown.next);
-    rarest.sorted.addAll(unknown.sorted);
-    return new Positions(rarest.sorted.headSet(next), next);
+    return new Positions(found.headSet(next), next);
   }
 
   private static Positions scan(Rows rows, long list, int code, long from) {

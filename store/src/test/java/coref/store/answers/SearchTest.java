@@ -327,6 +327,23 @@ class SearchTest {
     }
   }
 
+  @Test
+  void aHotNameIsNarrowedByValuesThatAnEntityHasUnderAnotherName() {
+    for (int i = 0; i < 4 * NamesakeList.MAX_UNINDEXED; i++) {
+      add(i, "Wei Wang", Map.of("identifier", "id" + i, "city", i == 0 ? "York" : "Leeds"));
+    }
+    add(1000, "Wei Wang", Map.of("identifier", "mine"));
+    add(1000, "David Wong", Map.of("occupation", "chef"));
+    add(1001, "Wei Wang", Map.of());
+    add(1001, "Dr Wei Wang", Map.of("city", "York"));
+    SnapshotReader reader = corpus.publish();
+    assertThat(ids(reader, "Wei Wang", null, Map.of("identifier", "mine", "occupation", "chef")))
+        .containsExactly(entity(1000));
+    assertThat(reader.search(new NameQuery("Wei Wang", null, Map.of("city", "York"), 10)).join())
+        .map(hit -> Ids.parse(hit.entity().id()))
+        .containsExactly(entity(0), entity(1001));
+  }
+
   /** The list is short, then long, then indexed, and at last gone. */
   @Test
   void narrowsAHotNameAsBruteForceDoesWhileItsEntitiesComeAndGo() {
