@@ -4,6 +4,7 @@ import coref.corpus.Profile;
 import coref.corpus.Recipe;
 import coref.corpus.world.Company;
 import coref.corpus.world.Person;
+import coref.corpus.world.PersonName;
 import coref.corpus.world.TrueEntity;
 import coref.corpus.world.Years;
 import coref.model.Hashes;
@@ -30,7 +31,7 @@ public final class Cut {
   private static final int BATCHES = 32;
   private static final int TASKS = 64;
 
-  /** FOLDER MENTIONS K HOT_NAME_SHARE. With a hot name, that is all that is cut out. */
+  /** FOLDER MENTIONS K HOT_NAME_SHARE. With a hot name, that is all that is cut out; and with a K of 0, one pair of initials. */
   public static void main(String[] args) throws IOException {
     Path folder = Files.createDirectories(Path.of(args[0]));
     long size = Long.parseLong(args[1]);
@@ -44,7 +45,8 @@ public final class Cut {
       for (int batch = 0; batch < BATCHES; batch++) {
         long from = size * batch / BATCHES;
         long to = size * (batch + 1) / BATCHES;
-        Predicate<TrueEntity> isCut = party -> hot > 0 ? Corpus.hasHotName(party.id()) : word(party) % oneIn == 0;
+        Predicate<TrueEntity> isCut = party ->
+            hot > 0 ? Corpus.hasHotName(party.id()) : oneIn == 0 ? hasInitials(party, "DK") : word(party) % oneIn == 0;
         for (Planted planted : find(corpus, from, to, isCut)) {
           write(planted.mention(), mentions);
           truth.print(planted.mention().id() + "\t" + planted.entity() + "\n");
@@ -62,6 +64,15 @@ public final class Cut {
       corpus.forEachOf(from + (to - from) * task / TASKS, from + (to - from) * (task + 1) / TASKS, wanted, found::add);
       return found;
     }).flatMap(List::stream).toList();
+  }
+
+  private static boolean hasInitials(TrueEntity party, String pair) {
+    if (!(party instanceof Person person)) {
+      return false;
+    }
+    PersonName name = person.name(Years.FIRST_DAY);
+    int given = pair.indexOf(name.given().usual().charAt(0));
+    return given >= 0 && name.family().usual().charAt(0) == pair.charAt(1 - given);
   }
 
   private static long word(TrueEntity party) {

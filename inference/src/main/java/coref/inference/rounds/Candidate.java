@@ -16,6 +16,12 @@ final class Candidate {
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
   private static final double LEAST_SHARE = 0.25;
 
+  /**
+   * The vote of one key that eleven entities hold. It is enough however good the best candidate is,
+   * since the two may be pieces of one entity, which only this newcomer connects.
+   */
+  private static final double ENOUGH = 0.3;
+
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
   private double votes;
@@ -43,7 +49,7 @@ final class Candidate {
     }
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
-      if (candidate.votes >= LEAST_SHARE * most) {
+      if (candidate.votes >= Math.min(ENOUGH, LEAST_SHARE * most)) {
         best.add(candidate);
       }
     }

@@ -17,4 +17,15 @@ final class CandidateTest {
     assertThat(best).map(Candidate::entity).containsExactly(2L, 1L);
     assertThat(best.get(0).keys()).containsExactly(20, 21, 30);
   }
+
+  @Test
+  void oneRareKeyIsEnoughBesideACandidateThatSharesMany() {
+    List<Pair> pairs = new ArrayList<>();
+    for (long key = 0; key < 8; key++) {
+      pairs.add(new Pair(key, 2, new long[] {1}));
+    }
+    pairs.add(new Pair(8, 3, new long[] {2}));
+    pairs.add(new Pair(9, 20, new long[] {3}));
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(1L, 2L);
+  }
 }

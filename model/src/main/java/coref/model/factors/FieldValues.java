@@ -166,7 +166,8 @@ public final class FieldValues {
    */
   private int token(int t, List<Weights> sources) {
     long value = field.anywhere(tokens[t]);
-    boolean crowded = false;
+    double logHolders = 0;
+    boolean unseen = Field.isWhole(value);
     boolean common = false;
     for (int s = 0; s < sources.size(); s++) {
       Weights source = sources.get(s);
@@ -175,9 +176,10 @@ public final class FieldValues {
         double unlisted = s == 0 ? source.field(Marks.ANYWHERE).unlisted(value) : Double.MAX_VALUE;
         rarity = source.rarities().get(value, unlisted);
       }
-      crowded |= rarity < source.unique() - NameKeys.CROWDED;
+      logHolders = Math.max(logHolders, source.unique() - rarity);
+      unseen = unseen && !source.rarities().has(value);
       common |= !Keys.isRare(rarity, source) && rarity < SELDOM;
     }
-    return Token.ofValue(value, crowded, common);
+    return Token.ofValue(value, common ? Crowding.COMMON : Crowding.of(logHolders, unseen));
   }
 }

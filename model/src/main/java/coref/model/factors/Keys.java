@@ -6,7 +6,8 @@ import java.util.Arrays;
 
 /**
  * Where the search looks for a mention's entity. What is rare is a key by itself, and what is
- * common is paired with a name, so that few strangers share a key and no one typo spoils them all.
+ * crowded is paired with a part of the name, so that few strangers share a key and no one typo
+ * spoils them all.
  *
  * @param birthDate or null
  * @param identifier or null
@@ -19,15 +20,25 @@ public record Keys(
     Value identifier,
     Circumstances circumstances,
     Topics topics) {
-  /** Each is a row on disk. Only a mention with few attributes has room for the weaker kinds. */
-  private static final int MOST = 9;
+  /** Each is a row on disk. Only a mention with fewer than this has room for the weaker kinds. */
+  private static final int USUAL = 9;
 
+  private static final int MOST = 24;
   private static final int TOKENS = 4;
 
-  /** In a vast corpus fewer of a name's keys are of use, and further values take their place. */
-  private static final int MOST_TOKENS = 8;
+  /** Where the name alone may not lead to the entity, any value that they share has to. */
+  private static final int TOKENS_AMONG_NAMESAKES = 10;
+
+  /** Of the heaviest values, so many are also paired with each other if the name is hot. */
+  private static final int PAIRED_TOKENS = 3;
 
   private static final int HASHED_TOKENS = 16;
+
+  // In nats: the logs of how many entities hold one of a name's keys.
+  private static final double MAYBE_ONE_MORE = -2;
+  private static final double TOO_MANY_TO_TRY = 4;
+  private static final double TOO_MANY_FOR_ONE_VALUE = 6;
+  private static final double HOT = 7;
 
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
@@ -77,13 +88,13 @@ public record Keys(
   /** The most useful first. */
   public long[] all() {
     NameKeys named = name.keys(weights);
-    int[] tokens = circumstances.heaviest(MOST_TOKENS);
+    boolean crowded = named.isCrowded();
     Few keys = new Few();
     keys.add(named.wholeKey);
     for (long key : named.aliasKeys) {
       keys.add(key);
     }
-    if (!named.crowded) {
+    if (!crowded) {
       keys.add(named.clanKey);
     }
     if (identifier != null) {
@@ -91,8 +102,7 @@ public record Keys(
     }
     if (birthDate != null) {
       long with = isRare(birthDate.nats(), weights) ? 0 : named.other;
-      keys.add(
-          Kind.DATE.key(birthDate.month(), named.crowded ? named.clanKey : named.clan, weights));
+      keys.add(Kind.DATE.key(birthDate.month(), named.shortest(), weights));
       keys.add(Kind.DATE.key(birthDate.code(), with, weights));
     }
     if (topics != null && !topics.isEmpty()) {
@@ -100,26 +110,65 @@ public record Keys(
         keys.add(Kind.VALUE.key(word, 0, weights));
       }
     }
-    int first = named.crowded ? tokens.length : Math.min(TOKENS, tokens.length);
-    for (int t = 0; t < first; t++) {
-      keys.add(Kind.VALUE.key(tokens[t], Token.isCrowded(tokens[t]) ? named.clan : 0, weights));
-    }
-    if (tokens.length > 0 && Token.isCrowded(tokens[0])) {
-      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
-    }
-    for (long key : named.rareWordKeys) {
-      keys.add(key);
-    }
-    keys.add(named.beginningKey);
-    for (int t = 0; t < first; t++) {
-      if (Token.isCrowded(tokens[t])) {
-        keys.add(Kind.VALUE.key(tokens[t], named.other, weights));
+    boolean ambiguous = crowded && named.namesakes > MAYBE_ONE_MORE;
+    int[] tokens = circumstances.heaviest(ambiguous ? TOKENS_AMONG_NAMESAKES : TOKENS);
+    int commons = 0;
+    for (int token : tokens) {
+      Crowding crowding = Token.crowding(token);
+      if (crowding != Crowding.COMMON || commons++ < TOKENS) {
+        keys.add(Kind.VALUE.key(token, enoughOf(named, crowding), weights));
       }
     }
-    if (!named.hopeless) {
-      keys.add(named.clanKey); // Crowded, it may still be all that a bare name has.
+    if (tokens.length > 0) {
+      // It may be rarer than the model can tell, and then finds the entity under any name.
+      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
     }
+    if (named.namesakes > HOT) {
+      addPairs(tokens, named, keys);
+    }
+    addWeaker(ambiguous ? new int[0] : tokens, named, keys);
     return keys.toArray();
+  }
+
+  /** As little of the name as leaves few strangers who share it, and such a value too. */
+  private static long enoughOf(NameKeys named, Crowding crowding) {
+    return switch (crowding) {
+      case RARE -> 0;
+      case MILD -> named.initials;
+      case HEAVY -> named.shortest();
+      case COMMON -> named.clanHolders > TOO_MANY_FOR_ONE_VALUE ? named.wholeKey : named.shortest();
+    };
+  }
+
+  /** Among thousands of namesakes, many share any one value. */
+  private void addPairs(int[] tokens, NameKeys named, Few keys) {
+    for (int i = 1; i < Math.min(PAIRED_TOKENS, tokens.length); i++) {
+      for (int j = 0; j < i; j++) {
+        long both = Hashes.of(0, tokens[i]) + Hashes.of(0, tokens[j]);
+        keys.add(Kind.VALUE.key(both, named.wholeKey, weights));
+      }
+    }
+    int left = birthDate == null ? 0 : PAIRED_TOKENS;
+    for (int token : tokens) {
+      if (Token.crowding(token) == Crowding.COMMON && left-- > 0) {
+        keys.add(Kind.DATE.key(birthDate.month(), Hashes.of(named.wholeKey, token), weights));
+      }
+    }
+  }
+
+  private void addWeaker(int[] tokens, NameKeys named, Few keys) {
+    for (long key : named.rareWordKeys) {
+      keys.addIfRoom(key);
+    }
+    keys.addIfRoom(named.beginningKey);
+    for (int token : tokens) {
+      if (Token.crowding(token) != Crowding.RARE) {
+        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights));
+      }
+    }
+    if (named.clanHolders <= TOO_MANY_TO_TRY) {
+      keys.addIfRoom(named.clanKey); // Crowded, it may still be all that a bare name has.
+    }
   }
 
   static boolean isRare(double nats, Weights weights) {
@@ -138,6 +187,12 @@ public record Keys(
       }
       if (wanted) {
         keys[size++] = key;
+      }
+    }
+
+    void addIfRoom(long key) {
+      if (size < USUAL) {
+        add(key);
       }
     }
 

@@ -10,12 +10,6 @@ import java.util.stream.Stream;
 
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
-  /** In nats: where more than some seven entities hold a name's key, a value makes a better one. */
-  static final double CROWDED = 2;
-
-  /** And a key that more than some fifty hold hardly ever finds the right one. */
-  private static final double HOPELESS = 4;
-
   final Weights weights;
   final long wholeKey;
 
@@ -30,10 +24,13 @@ final class NameKeys {
   /** The clan's key: with the first initial, unless the clan is rare. */
   final long clanKey;
 
-  /** Whether many hold that key, and whether far too many do. */
-  final boolean crowded;
+  /** The first letters of the two words, in either order. */
+  final long initials;
 
-  final boolean hopeless;
+  /** In nats: the logs of how many entities are expected to hold the whole key, and the clan's. */
+  final double namesakes;
+
+  final double clanHolders;
 
   /** The other word with the clan's first letters, for when the rest of those are mistyped. */
   final long beginningKey;
@@ -45,7 +42,11 @@ final class NameKeys {
     boolean person = weights.person();
     String clanWord = person ? name.last() : name.first();
     clan = sound(clanWord, weights);
-    other = sound(person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name), weights);
+    String otherWord = person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name);
+    other = sound(otherWord, weights);
+    // A company's later words come and go.
+    String second = person ? otherWord : name.words[Math.min(1, name.words.length - 1)];
+    initials = Hashes.of(1, clanWord.charAt(0)) + Hashes.of(1, second.charAt(0));
     int letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
     beginningKey = Kind.BEGINNING.key(other, letters, weights);
 
@@ -62,15 +63,25 @@ final class NameKeys {
     clanKey =
         rare || !person
             ? Kind.WORD.key(clan, 0, weights)
-            : Kind.INITIAL.key(clan, name.first().charAt(0), weights);
+            : Kind.INITIAL.key(clan, otherWord.charAt(0), weights);
     double nats = TraitValues.word(clanWord, weights) + (person ? TraitValues.INITIAL : 0);
-    crowded = nats < weights.unique() - CROWDED;
-    hopeless = nats < weights.unique() - HOPELESS;
+    clanHolders = weights.unique() - nats;
+    namesakes = weights.unique() - (double) unitsOfWholeKey(name, person) / Value.PER_NAT;
     wholeKey = wholeKey(name, weights);
     aliasKeys =
         Stream.iterate(name.alias, Objects::nonNull, alias -> alias.alias)
             .mapToLong(alias -> wholeKey(alias, weights))
             .toArray();
+  }
+
+  /** Whether more than a few hold the clan's key. */
+  boolean isCrowded() {
+    return clanHolders > Crowding.FEW;
+  }
+
+  /** The clan, with the initial if it needs that. */
+  long shortest() {
+    return isCrowded() ? clanKey : clan;
   }
 
   /** Alike for either order of a person's names, with or without middle names. */
@@ -80,6 +91,14 @@ final class NameKeys {
             ? Hashes.of(0, sound(name.first(), weights)) + Hashes.of(0, sound(name.last(), weights))
             : Words.sound(name.joined());
     return Kind.NAME.key(sounds, 0, weights);
+  }
+
+  private static int unitsOfWholeKey(Wording name, boolean person) {
+    int units = 0;
+    for (int i = 0; i < name.words.length; i++) {
+      units += person && i > 0 && i < name.words.length - 1 ? 0 : name.weights[i];
+    }
+    return units;
   }
 
   private static String heaviestAfterFirst(Wording name) {

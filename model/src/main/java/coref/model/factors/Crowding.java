@@ -1,0 +1,32 @@
+package coref.model.factors;
+
+/**
+ * How many entities a value is expected to have, and so how much of a name must be added to it to
+ * make a blocking key that few hold. The less of the name, the more of its variants the key finds.
+ */
+enum Crowding {
+  /** A few at most. It is a key by itself. */
+  RARE,
+  /** Up to some hundreds. The two initials divide those by about ninety. */
+  MILD,
+  /** More. It needs the family name. */
+  HEAVY,
+  /** So many that namesakes share it by chance, which the score allows for too. */
+  COMMON;
+
+  static final Crowding[] ALL = values();
+
+  // In nats: the logs of the numbers of holders.
+  static final double FEW = 2;
+  private static final double HUNDREDS = 6.5;
+
+  /**
+   * Of a value that is not common.
+   *
+   * @param unseen whether it is a whole value, such as a house or a phone number, that the model
+   *     does not list. Its estimate is then only the sample's limit, and most are far rarer
+   */
+  static Crowding of(double logHolders, boolean unseen) {
+    return logHolders <= FEW ? RARE : logHolders <= HUNDREDS || unseen ? MILD : HEAVY;
+  }
+}
