@@ -5,6 +5,7 @@ import coref.model.features.Features;
 import coref.model.features.Name;
 import coref.model.features.Words;
 import coref.model.fitting.Fit;
+import coref.model.fitting.NameVariants;
 import coref.model.fitting.Observation;
 import coref.model.fitting.Reservoir;
 import coref.model.fitting.WordCounts;
@@ -19,14 +20,16 @@ import java.util.function.Supplier;
  * A bounded view of a corpus, to fit a model on. It depends on the set of mentions offered, not on
  * their order.
  *
- * <p>It has two parts. A uniform one shows how common each value is, but in a large corpus hardly
- * ever holds two mentions of one entity. The other takes whole <i>clans</i> (all who have one
+ * <p>It has three parts. A uniform one shows how common each value is, but in a large corpus hardly
+ * ever holds two mentions of one entity. The second takes whole <i>clans</i> (all who have one
  * family name, or one first word), and shows how an entity's mentions differ, and how relatives do.
+ * The third has only {@linkplain NameVariants names}.
  */
 public final class Sample {
   private static final int UNIFORM = 40_000;
   private static final int BY_CLAN = 15_000;
   private static final int PER_CLAN = 400;
+  private static final int BY_PERSON = 80_000;
 
   /** If one mention in so many is drawn, an unlisted word may have a hundred mentions. */
   private static final int THIN = 50;
@@ -39,6 +42,7 @@ public final class Sample {
   private final long[] offered = new long[Mention.Type.values().length];
   private final Reservoir uniform;
   private final Reservoir clans;
+  private final NameVariants variants;
   private WordCounts words = new WordCounts();
 
   /**
@@ -48,6 +52,7 @@ public final class Sample {
   public Sample(int parts) {
     uniform = new Reservoir(share(UNIFORM, parts), 1);
     clans = new Reservoir(share(BY_CLAN, parts), share(PER_CLAN, parts));
+    variants = new NameVariants(share(BY_PERSON, parts), share(PER_CLAN, parts));
   }
 
   /** With room for chance, so that the parts nearly always hold all that the whole would. */
@@ -75,6 +80,9 @@ public final class Sample {
         Hashes.of(
             mention.type().ordinal(),
             Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
+    if (mention.type() == Mention.Type.PERSON) {
+      variants.offer(whole.get());
+    }
     if (uniform.wants(id) || clans.wants(clan)) {
       ByteWriter out = new ByteWriter(512);
       trimmed(whole.get()).writeTo(out);
@@ -106,6 +114,7 @@ public final class Sample {
     }
     uniform.merge(in);
     clans.merge(in);
+    variants.merge(in);
   }
 
   public byte[] toBytes() {
@@ -115,6 +124,7 @@ public final class Sample {
     }
     uniform.writeTo(out);
     clans.writeTo(out);
+    variants.writeTo(out);
     return out.toBytes();
   }
 
@@ -182,7 +192,7 @@ public final class Sample {
                     Features.of(mention),
                     drawn.containsKey(id),
                     uniform.isWhole() || byClan.containsKey(id))));
-    return new Fit(type == Mention.Type.PERSON, offered[type.ordinal()], observations);
+    return new Fit(type == Mention.Type.PERSON, offered[type.ordinal()], observations, variants);
   }
 
   private static Map<Long, Mention> mentions(Reservoir reservoir, Mention.Type type) {

@@ -222,7 +222,11 @@ class ModelTest {
   /** A part of a sample that only counts mentions, as if the corpus were that much larger. */
   private static byte[] notKept(long persons, long companies) {
     byte[] empty = new Sample(1).toBytes();
-    return new ByteWriter().varint(persons).varint(companies).raw(empty, 2, 18).toBytes();
+    return new ByteWriter()
+        .varint(persons)
+        .varint(companies)
+        .raw(empty, 2, empty.length - 2)
+        .toBytes();
   }
 
   @Test

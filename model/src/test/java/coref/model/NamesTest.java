@@ -5,6 +5,12 @@ import static coref.model.Register.person;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.factors.Vocabulary;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.fitting.Fit;
+import coref.model.fitting.NameVariants;
+import coref.model.fitting.Observation;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,6 +67,40 @@ class NamesTest {
     assertThat(gain(person("Katarzyna Okafor", HOME), person("Basha Okafor", HOME))).isNegative();
   }
 
+  @Test
+  void aNicknameIsLearnedFromPersonsWhoAreNotInTheOtherSamples() {
+    Register register = new Register(2);
+    NameVariants variants = new NameVariants(1000, 10);
+    for (int i = 0; i < 200; i++) {
+      String family = register.word();
+      String number = register.number();
+      for (String given : List.of("Malgorzata", "Gosia")) {
+        String name = (i < 4 ? given : register.word()) + " " + family;
+        variants.offer(person(name, "identifier", number));
+      }
+    }
+    List<Observation> others =
+        register.households(50).stream()
+            .map(mention -> new Observation(Features.of(mention), true, true))
+            .toList();
+    Weights weights = new Fit(true, 1_000_000, others, variants).guess();
+    assertThat(weights.noise().get(0).vocabulary().table())
+        .matches(table -> table.has(Vocabulary.pair("gosia", "malgorzata")));
+  }
+
+  @Test
+  void aNameThatCouldBeAPetFormCostsLessThanAnother() {
+    String name = "Chukwuemeka Okafor";
+    assertThat(nameLoss(name, "Emeka Okafor", 1)).isLessThan(nameLoss(name, "Tunde Okafor", 1));
+  }
+
+  @Test
+  void anAssociateWithoutItsLegalFormMeetsTheSameCompanyAsAnEmployer() {
+    Mention employed = person("Maria Okafor", "org", "Vexley Tarn Growers Ltd");
+    assertThat(gain(employed, person("Maria Okafor", "associates", "Vexley Tarn Growers")))
+        .isGreaterThan(gain(employed, person("Maria Okafor", "associates", "Vexley Moor Growers")));
+  }
+
   @ParameterizedTest
   @CsvSource({"Jinhua, Jianhua, Jinhuua", "Junyi, Jun, Juny"})
   void aSimilarNameThatIsCommonItselfIsNoSlip(String name, String common, String slip) {
@@ -74,7 +114,10 @@ class NamesTest {
     "Muammar Gaddafi, Muammar Qadhafi",
     "Alexander Hryhoryavich Lukashenko, Aleksandr Grigorievich Lukashenko",
     "Abd al-Basit Hasan, Abdelbaset Alhassan",
-    "Omar Nour, عمر نور"
+    "Omar Nour, عمر نور",
+    "Omar Awad, عمر عوض",
+    "Chih-hua Tan, Zhihua Tan",
+    "Xiaoyun Sun, Hsiao-yun Sun"
   })
   void romanizationsOfOneNameAreOneEntity(String one, String other) {
     String[] born = {"birth_date", "1971-04-09", "address", "12 Quarry Road"};

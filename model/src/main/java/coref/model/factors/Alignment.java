@@ -2,12 +2,13 @@ package coref.model.factors;
 
 import coref.model.features.Name.Shape;
 import coref.model.features.Nicknames;
+import coref.model.features.Romanization;
 import coref.model.features.Words;
 
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
   /** The doubt that one difference leaves: a slip, or words that are left out. */
-  private static final int SLIP = Value.units(2);
+  static final int SLIP = Value.units(2);
 
   /** What one letter tells. Two words that differ prove no more than their common letters. */
   private static final int LETTER = Value.units(2);
@@ -212,6 +213,10 @@ final class Alignment {
           pair(3 << i, 1 << j);
         } else if ((looseInLeader >> j & 3) == 3 && joins(leader, j, name.words[i])) {
           pair(1 << i, 3 << j);
+        } else if (person && (looseInName >> i & 3) == 3 && respells(name, i, leader.words[j])) {
+          pairRespelled(3 << i, 1 << j);
+        } else if (person && (looseInLeader >> j & 3) == 3 && respells(leader, j, name.words[i])) {
+          pairRespelled(1 << i, 3 << j);
         }
       }
     }
@@ -221,6 +226,16 @@ final class Alignment {
     return whole.length() == split.words[at].length() + split.words[at + 1].length()
         && whole.startsWith(split.words[at])
         && whole.endsWith(split.words[at + 1]);
+  }
+
+  /** "Hsiao-yun" and "Xiaoyun". */
+  private static boolean respells(Wording split, int at, String whole) {
+    return Romanization.areSyllablesOf(split.words[at], split.words[at + 1], whole);
+  }
+
+  private void pairRespelled(int inName, int inLeader) {
+    relation = relation.worse(Relation.SPELLING);
+    pair(inName, inLeader);
   }
 
   private void pairSimilarWords() {
@@ -262,16 +277,17 @@ final class Alignment {
     if (!person || word.length() == 1 || other.length() == 1) {
       return byLetters;
     }
+    if (vocabulary.areAliases(word, other)) {
+      return byLetters == null || byLetters.isNoise() ? Relation.SPELLING : byLetters;
+    }
     if (byLetters == null) {
-      return vocabulary.areAliases(word, other) ? Relation.SPELLING : null;
+      return Likeness.mayBePetName(word, other) ? Relation.LOOKALIKE : null;
     }
     boolean distinct =
         byLetters.isNoise()
             ? vocabulary.areDistinct(word, other)
             : vocabulary.isCommon(word.length() < other.length() ? word : other);
-    return distinct && !vocabulary.areAliases(word, other) && !Nicknames.related(word, other)
-        ? Relation.LOOKALIKE
-        : byLetters;
+    return distinct && !Nicknames.related(word, other) ? Relation.LOOKALIKE : byLetters;
   }
 
   /** Rules most pairs of words out by their letters alone, which is much faster. */

@@ -4,9 +4,6 @@ import coref.model.features.Typos;
 
 /** Compares dates and identifiers. */
 final class Codes {
-  /** A code is one slip away from some forty others, any of which a stranger may have. */
-  private static final int SLIP = Value.units(3.5);
-
   private Codes() {}
 
   static int compareDates(Wording value, Wording leader) {
@@ -43,7 +40,7 @@ final class Codes {
     }
     if (a.length() == b.length() && a.regionMatches(0, b, 0, a.length() - 2)) {
       // Those who register together get neighbouring numbers.
-      return Link.of(Relation.VARIANT, 0);
+      return Link.CONFLICT;
     }
     int evidence = Math.min(value.weights[0], leader.weights[0]);
     int link = slips(a, b, Math.min(2, a.length() / 3), evidence);
@@ -57,6 +54,7 @@ final class Codes {
       return Link.CONFLICT;
     }
     return Link.of(
-        slips == 1 ? Relation.TYPO : Relation.TYPOS, Math.max(0, evidence - slips * SLIP));
+        slips == 1 ? Relation.TYPO : Relation.TYPOS,
+        Math.max(0, evidence - slips * Alignment.SLIP));
   }
 }

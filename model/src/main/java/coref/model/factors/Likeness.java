@@ -50,6 +50,20 @@ final class Likeness {
         : soundAlike(bare, otherBare) ? Relation.TYPOS : null;
   }
 
+  /**
+   * Whether the shorter is the longer's end, as Emeka of Chukwuemeka, or its beginning with a
+   * diminutive's ending, as Gabi of Gabriele. Either may as well be someone else's own name.
+   */
+  static boolean mayBePetName(String word, String other) {
+    String shorter = word.length() < other.length() ? word : other;
+    String longer = word.length() < other.length() ? other : word;
+    return shorter.length() > 3
+        && shorter.length() < longer.length()
+        && (longer.endsWith(shorter)
+            || (ending(shorter) == 'i'
+                && longer.regionMatches(0, shorter, 0, shorter.length() - 1)));
+  }
+
   /** Whether they have the same consonants, and at least two. */
   private static boolean soundAlike(String one, String other) {
     long sound = Words.sound(one);

@@ -16,7 +16,7 @@ public enum Relation {
   TYPOS,
   /** A similar word that is a common name in its own right: Liu for Li, Jun for Junyi. */
   LOOKALIKE,
-  /** Alike, but in the way that relatives are too: a word more, the next serial number. */
+  /** Alike, but in the way that relatives are too: a word more. */
   VARIANT,
   /** Another family name or brand, as after a marriage or a takeover. */
   RENAMING,

@@ -77,6 +77,9 @@ final class FieldReader {
         addCompany(Name.ofCompany(item).words());
       } else if (!names || last < 2 || !addPerson(Name.ofPerson(item).words())) {
         addItem();
+      } else if (item.indexOf(',') < 0 && words.length(0) > 1 && words.length(1) > 1) {
+        // It may as well be a company without its legal form, which counts by its first two words.
+        addWhole(Hashes.of(0, words.hash(0)) + Hashes.of(0, words.hash(1)));
       }
     }
   }

@@ -86,7 +86,8 @@ public record Name(List<String> words, String qualifier, String gender, Shape sh
     for (int i = 0; i < all.size(); i++) {
       String word = all.get(i);
       boolean last = i == all.size() - 1;
-      String title = TITLES.get(word);
+      // Omar is "mr" once it is spelled from the Arabic script.
+      String title = Scripts.isArabic(text) ? null : TITLES.get(word);
       // Lord and Le are family names too, and Ben is a given name.
       if (title != null && !(last && words.size() < 2)) {
         gender = title.equals("none") ? gender : title;

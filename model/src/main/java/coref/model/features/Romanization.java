@@ -18,7 +18,34 @@ public final class Romanization {
   /** For a to z. Voiced and unvoiced consonants are one, as in Korean and Chinese. */
   private static final String LETTERS = "apktafkhacklmnapkrstaffsas";
 
+  /**
+   * In pairs, in the order of use: what Wade-Giles and pinyin, or two systems for Korean, write
+   * differently, and one spelling for both. Aspiration is seldom marked, and so is dropped.
+   */
+  private static final String[] SYLLABLES = {
+    "hh", "h", "hs", "x", "ts", "z", "tz", "z", "ch", "j", "zh", "j", "q", "j", "c", "z", "k", "g",
+    "t", "d", "p", "b", "ien", "ian", "ung", "ong", "ih", "i", "eh", "e"
+  };
+
   private Romanization() {}
+
+  /** Whether two syllables are a word in another system: Chih-ming and Zhiming. */
+  public static boolean areSyllablesOf(String first, String second, String word) {
+    int excess = first.length() + second.length() - word.length();
+    if (excess < -1 || excess > 3 || first.length() == 1 || second.length() == 1) {
+      return false;
+    }
+    char last = second.charAt(second.length() - 1);
+    return (last == 'h' || last == word.charAt(word.length() - 1))
+        && respell(first + second).equals(respell(word));
+  }
+
+  private static String respell(String word) {
+    for (int i = 0; i < SYLLABLES.length; i += 2) {
+      word = word.replace(SYLLABLES[i], SYLLABLES[i + 1]);
+    }
+    return word;
+  }
 
   /** Alike for Cho and Jo, Gaddafi and Qadhafi, Yevgeniy and Evgeny. Never empty. */
   public static String fold(String word) {

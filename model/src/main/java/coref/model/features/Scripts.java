@@ -82,6 +82,13 @@ final class Scripts {
     return kept;
   }
 
+  /** Whether it begins in the Arabic script. */
+  static boolean isArabic(String text) {
+    return !text.isEmpty()
+        && text.charAt(0) >= FIRST_NON_LATIN
+        && UScript.getScript(text.charAt(0)) == UScript.ARABIC;
+  }
+
   /** By ICU's tables: the JVM's own differ from one version to the next. */
   static boolean isLowerCase(char c) {
     return c < 0x80 ? c >= 'a' && c <= 'z' : UCharacter.isULowercase(c);

@@ -93,18 +93,18 @@ final class Costs {
       double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
       first[r] = Fit.score(cost);
       double conflict = Math.max(repeat, importance * byChance);
+      // Where no code tells two people of similar names apart, what they share by chance must not
+      // join them. That grows with their mentions, however large the entity is.
+      double similar = weights.person() && !relation.isRivalry() ? COPIED * unproven * byChance : 0;
       again[r] =
           Fit.score(
               switch (relation) {
                 case CONFLICT -> conflict;
                 case RENAMING, LOOKALIKE -> unproven * conflict;
-                default -> 0;
+                default -> similar;
               });
       boolean free = relation == Relation.SPELLING || relation == Relation.CONFLICT;
-      // Where no code tells two people of similar names apart, what they share by chance must not
-      // join them.
-      double similar = weights.person() && !relation.isRivalry() ? unproven * byChance : 0;
-      rivalry[r] = Fit.score((free ? 0 : RIVALRY * repeat) + similar);
+      rivalry[r] = Fit.score(free ? 0 : RIVALRY * repeat);
     }
     long proof = trait == Trait.IDENTIFIER ? Math.round(identifying * nameConflict) : 0;
     long discord =

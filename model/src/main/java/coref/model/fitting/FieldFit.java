@@ -1,6 +1,7 @@
 package coref.model.fitting;
 
 import coref.model.factors.FieldWeights;
+import coref.model.factors.Marks;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -12,9 +13,6 @@ import java.util.Map;
 
 /** Learns how steady each field is within an entity, and which fields come together. */
 final class FieldFit {
-  /** Imagined trials, at the rate that is assumed without data. */
-  private static final double IMAGINED = 10;
-
   /** A field that is found to be less steady than this counts for less. */
   private static final double STEADY = 0.5;
 
@@ -45,30 +43,44 @@ final class FieldFit {
   }
 
   static Map<String, FieldWeights> estimate(
-      Census census, List<List<Observation>> entities, List<List<Observation>> examples) {
+      Census census,
+      List<List<Observation>> entities,
+      List<List<Observation>> examples,
+      Population population) {
     FieldFit fit = new FieldFit(census);
     examples.forEach(fit::countHits);
     fit.countAgreements(entities);
     Map<String, FieldWeights> fields = new HashMap<>();
-    fit.numbers.forEach((key, number) -> fields.put(key, fit.weights(key, number)));
+    fit.numbers.forEach((key, number) -> fields.put(key, fit.weights(key, number, population)));
     return fields;
   }
 
-  private FieldWeights weights(String key, int number) {
-    double steady = (hits[number] + IMAGINED * STEADY) / (trials[number] + IMAGINED);
+  private FieldWeights weights(String key, int number, Population population) {
+    double steady = (hits[number] + Fit.IMAGINED * STEADY) / (trials[number] + Fit.IMAGINED);
     double[] given = new double[numbers.size() + 1];
     for (int other = 0; other < given.length; other++) {
       given[other] = -StrictMath.log((agreeing[number][other] + 0.01) / (pairs[number][other] + 2));
     }
+    double whole = census.unlisted().get(key).whole();
     return new FieldWeights(
         number,
         number,
         census.unlisted().get(key).part(),
-        census.unlisted().get(key).whole(),
+        key.equals(Marks.ANYWHERE) ? whole : inCorpus(whole, population),
         -StrictMath.log(steady),
         -MISS * StrictMath.log(1 - steady),
         Math.min(1, steady / STEADY),
         given);
+  }
+
+  /**
+   * The sample's estimate for unlisted values is a mean frequency, which the few that nearly made
+   * the list decide. The typical one is rarer, by up to the factor by which the sample is thinner
+   * than the corpus. Households and colleagues share even those, so this goes a third of the way.
+   */
+  private static double inCorpus(double bySample, Population population) {
+    double typical = bySample - StrictMath.log(population.drawn()) / 3;
+    return Math.max(bySample, Math.min(StrictMath.log(population.entities()), typical));
   }
 
   /** For each mention, how much of each field is found in the rest of the entity. */

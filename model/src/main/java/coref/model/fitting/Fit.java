@@ -20,13 +20,21 @@ public final class Fit {
   /** The world is larger than a small corpus: this many more entities could have been in it. */
   static final int UNSEEN_ENTITIES = 100;
 
+  /**
+   * Every rate is smoothed by so many imagined trials, at the rate that is assumed without data.
+   */
+  static final double IMAGINED = 20;
+
   private final boolean person;
   private final long corpusSize;
   private final List<Observation> observations;
   private final NameWords nameWords;
   private final TextFit texts;
+  private final List<List<String[]>> variants;
 
-  public Fit(boolean person, long corpusSize, List<Observation> observations) {
+  public Fit(
+      boolean person, long corpusSize, List<Observation> observations, NameVariants variants) {
+    this.variants = person ? variants.byPerson() : List.of();
     this.person = person;
     this.corpusSize = corpusSize;
     this.observations = observations;
@@ -80,7 +88,7 @@ public final class Fit {
     // A guess may only make the first search more careful: where few names repeat, few entities do.
     double odds = examples.isEmpty() ? Math.min(1, population.odds()) : population.odds();
     long against = strangers - score(StrictMath.log(odds));
-    Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples);
+    Map<String, FieldWeights> fields = FieldFit.estimate(census, entities, examples, population);
 
     // The rest is measured with the weights so far.
     Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
@@ -90,7 +98,7 @@ public final class Fit {
     Series.list(observations, population, census.rarities());
     Namesakes.list(nameWords, entities, population, soFar);
     DocumentFit.list(observations, population, soFar);
-    Vocabulary vocabulary = VocabularyFit.estimate(entities, soFar);
+    Vocabulary vocabulary = VocabularyFit.estimate(entities, variants, soFar);
     List<Noise> noise = NoiseFit.estimate(observations, examples, vocabulary, soFar);
     return new Weights(person, strangers, against, noise, census.rarities(), fields);
   }

@@ -28,11 +28,6 @@ record Lookalikes(double strictness, double identifying) {
   /** At this share of conflicts between mentions of one name, identifiers count half. */
   private static final double UNSTEADY = 0.4;
 
-  private static final double IMAGINED = 20;
-
-  /** A value is rare if it is not listed, or has this share of the rarity of a unique one. */
-  private static final double RARE = 0.75;
-
   /** How often something held, among pairs. */
   private static final class Rate {
     double pairs;
@@ -44,7 +39,7 @@ record Lookalikes(double strictness, double identifying) {
     }
 
     double value(double assumed) {
-      return (held + IMAGINED * assumed) / (pairs + IMAGINED);
+      return (held + Fit.IMAGINED * assumed) / (pairs + Fit.IMAGINED);
     }
   }
 
@@ -122,7 +117,7 @@ record Lookalikes(double strictness, double identifying) {
   }
 
   static boolean isRare(long token, Weights weights) {
-    return weights.rarities().get(token, Double.MAX_VALUE) > RARE * weights.unique();
+    return !weights.rarities().has(token);
   }
 
   private static boolean differ(Trait trait, Features one, Features other, Weights weights) {

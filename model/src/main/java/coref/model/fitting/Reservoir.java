@@ -98,6 +98,13 @@ public final class Reservoir {
     return all;
   }
 
+  /** The items, by group. */
+  List<List<byte[]>> groups() {
+    return groups.values().stream()
+        .map(group -> group.items.stream().map(Item::bytes).toList())
+        .toList();
+  }
+
   public void writeTo(ByteWriter out) {
     out.fixed64(limit).varint(groups.values().stream().mapToLong(kept -> kept.items.size()).sum());
     groups.forEach(

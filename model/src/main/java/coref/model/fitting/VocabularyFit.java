@@ -23,7 +23,8 @@ final class VocabularyFit {
 
   private VocabularyFit() {}
 
-  static Vocabulary estimate(List<List<Observation>> entities, Weights weights) {
+  static Vocabulary estimate(
+      List<List<Observation>> entities, List<List<String[]>> variants, Weights weights) {
     Rarities table = new Rarities();
     listWords(entities, table);
     table.put(Vocabulary.OTHER_WORDS, weights.unique());
@@ -32,6 +33,7 @@ final class VocabularyFit {
     }
     if (weights.person()) {
       listAliases(substitutions(entities, weights), weights, table);
+      listAliases(substitutions(variants), weights, table);
     }
     return new Vocabulary(weights.person(), table);
   }
@@ -78,6 +80,23 @@ final class VocabularyFit {
                   new Substitution(order < 0 ? word : theirs, order < 0 ? theirs : word, kept),
                   !areTwo(one, other),
                   Boolean::logicalOr);
+            }
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Those between the names of one person, who counts once for two words. */
+  private static Map<Substitution, Boolean> substitutions(List<List<String[]>> variants) {
+    Map<Substitution, Boolean> found = new HashMap<>();
+    for (int person = 0; person < variants.size(); person++) {
+      for (String[] one : variants.get(person)) {
+        for (String[] other : variants.get(person)) {
+          for (int end = 0; end < 2; end++) {
+            if (one[1 - end].equals(other[1 - end]) && one[end].compareTo(other[end]) < 0) {
+              found.put(new Substitution(one[end], other[end], Integer.toString(person)), true);
             }
           }
         }
