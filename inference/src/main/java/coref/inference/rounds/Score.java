@@ -139,10 +139,8 @@ record Score(Context context) implements Stage {
     private final StoredEntity entity;
     private final Summary summary;
 
-    private final Long2ObjectMap<SubEntity> subEntities = new Long2ObjectOpenHashMap<>(0);
-
-    /** Some of the parts, and how firmly the rest hold them. */
-    private record SubEntity(Summary summary, long held) {}
+    /** The sums of some sets of parts, by their bits. */
+    private final Long2ObjectMap<Summary> subEntities = new Long2ObjectOpenHashMap<>(0);
 
     Side(StoredEntity entity, Model model) {
       this.model = model;
@@ -157,10 +155,12 @@ record Score(Context context) implements Stage {
       for (int i = 0; i < keys.length && summary.size() > 1 && tried.size() < SUB_ENTITIES; i++) {
         long parts = holdersOf(keys[i]);
         if (isWorthTrying(parts) && tried.add(parts)) {
-          SubEntity leaving = subEntities.computeIfAbsent(parts, this::subEntity);
-          effort.score(Math.min(leaving.summary.size(), other.summary.size()));
-          long gain = other.summary.gainAbove(leaving.summary, 0);
-          best = best.or(new Prospect(keys[i], gain > 0 ? gain - leaving.held : 0, gain > 0));
+          Summary leaving = subEntities.computeIfAbsent(parts, this::sumOf);
+          effort.score(Math.min(leaving.size(), other.summary.size()));
+          long gain = other.summary.gainAbove(leaving, 0);
+          if (gain > 0) {
+            best = best.or(new Prospect(keys[i], gain - summary.hold(leaving), true));
+          }
         }
       }
       return best;
@@ -183,13 +183,12 @@ record Score(Context context) implements Stage {
       return holders;
     }
 
-    private SubEntity subEntity(long parts) {
+    private Summary sumOf(long parts) {
       List<Part> some = new ArrayList<>();
       for (long left = parts; left != 0; left &= left - 1) {
         some.add(entity.parts().get(Long.numberOfTrailingZeros(left)));
       }
-      Summary sum = Whole.of(some, model).summary();
-      return new SubEntity(sum, summary.hold(sum));
+      return Whole.of(some, model).summary();
     }
   }
 }
