@@ -9,6 +9,7 @@ import coref.inference.rows.Tables;
 import coref.inference.sampler.Sampler;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.ByteReader;
@@ -52,8 +53,10 @@ record Gather(Context context, Slice review) implements Stage {
         (host, visits) -> {
           long[] keys = restless.get(host);
           if (reworked.contains(host) || (keys != null && keys.length == 0)) {
-            // It will not be what they were scored against. They meet it in the next round.
-            resolve(host, visits.stream().map(Visit::toArrival).toList(), owner);
+            // It will not be what they were scored against. They meet it in the next round, which
+            // pairs no entities that were sampled under one key.
+            long home = Sharding.beside(host, ~host);
+            resolve(home, visits.stream().map(Visit::toArrival).toList(), owner);
           } else {
             restless.remove(host);
             new Attachment(host, visits, owner).run(keys == null ? new long[0] : keys);
