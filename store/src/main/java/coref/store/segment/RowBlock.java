@@ -71,15 +71,6 @@ final class RowBlock implements Row {
     return new RowBlock(bytes, rowEnd, end, key);
   }
 
-  /** The same, without the bytes that were read along with it. */
-  RowBlock detached() {
-    return new RowBlock(Arrays.copyOfRange(bytes, rowEnd, end), 0, bytesLeft(), key);
-  }
-
-  int bytesLeft() {
-    return end - rowEnd;
-  }
-
   boolean next() {
     if (rowEnd == end) {
       return false;

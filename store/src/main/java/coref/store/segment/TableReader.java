@@ -1,14 +1,11 @@
 package coref.store.segment;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.model.ChunkReader;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -24,19 +21,6 @@ final class TableReader {
   /** Copying so many bytes costs as much as a read, even of a file that is cached. */
   private static final int CLOSE = 8 << 10;
 
-  private record BlockKey(long table, int number) {}
-
-  /** Blocks that have been checked and decompressed. Files never change, so none goes stale. */
-  private static final Cache<BlockKey, RowBlock> BLOCKS =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(Long.getLong("coref.block-cache-mb", 0) << 20)
-          .weigher((BlockKey key, RowBlock block) -> 128 + block.bytesLeft())
-          .build();
-
-  private static final AtomicLong IDS = new AtomicLong();
-
-  private final long id = IDS.incrementAndGet();
   private final Bytes bytes;
   private final TableHeader header;
 
@@ -163,10 +147,7 @@ final class TableReader {
       return last;
     }
     try {
-      Place place =
-          bytes instanceof LocalCopy
-              ? cachedOrRead(last, index, number)
-              : move(last, index, number, header.index());
+      Place place = move(last, index, number, header.index());
       recent = new WeakReference<>(place);
       return place;
     } catch (CorruptSegmentException e) {
@@ -174,17 +155,6 @@ final class TableReader {
       recent.clear();
       throw e;
     }
-  }
-
-  private Place cachedOrRead(Place last, TableIndex index, int number) {
-    BlockKey key = new BlockKey(id, number);
-    RowBlock cached = BLOCKS.getIfPresent(key);
-    if (cached != null) {
-      return new Place(last.window, number, cached);
-    }
-    Place place = move(last, index, number, header.index());
-    BLOCKS.put(key, place.start.detached());
-    return place;
   }
 
   /** Goes to a block, and reads ahead no further than {@code limit}. */
