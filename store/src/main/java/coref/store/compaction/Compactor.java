@@ -46,6 +46,7 @@ public final class Compactor {
 
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
+  private static final int UNHURRIED_FILES = 3;
 
   /**
    * A file keeps its room until the last of its slices is merged, and slices are merged in turn. So
@@ -72,16 +73,16 @@ public final class Compactor {
    * @param mostGarbage the share of the old segments' bytes that is of no use when full merges get
    *     half of their budget. They begin at half of that
    * @param room the most that merges may write, on average
-   * @param cramped whether the disk is so full that merges should use all of that
+   * @param minBudget the budget of merges however small the delta. On cramped disks, all the room
    */
   public record Limits(
-      long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, boolean cramped)
+      long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, long minBudget)
       implements Serializable {
     public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 12, 0.6);
 
     /** With ample room. */
     public Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
-      this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, false);
+      this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, 0);
     }
 
     /**
@@ -92,7 +93,13 @@ public final class Compactor {
     public Limits within(long room, double slack) {
       double garbage = mostGarbage * Math.max(0.25, Math.min(1, slack / ROOMY));
       return new Limits(
-          Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED);
+          Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED ? room : 0);
+    }
+
+    /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
+    public Limits unhurried() {
+      long budget = Math.max(minBudget, UNHURRIED_FILES * fileBytes);
+      return new Limits(youngBytes, fileBytes, ratio, mostGarbage, room, budget);
     }
 
     /** For a writer that has not measured the disks: half of the usual garbage is borne. */
@@ -184,7 +191,7 @@ public final class Compactor {
             : segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
-    long budget = limits.cramped ? limits.room : BUDGET_IN_DELTAS * whole.bytesOf(delta);
+    long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * whole.bytesOf(delta));
     List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
     List<Callable<Optional<Segment>>> files = new ArrayList<>();
@@ -262,11 +269,16 @@ public final class Compactor {
         Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
     long room = limits.room - merges.stream().mapToLong(Merge::bytes).sum();
     List<Merge> deepestFirst = new MergeQueue(segments).deepestFirst(due);
-    if (!due.isEmpty() && deepestFirst.get(0).inputs().size() >= ratio + OVERDUE) {
-      budget = Math.max(budget, deepestFirst.get(0).bytes());
+    if (!due.isEmpty()) {
+      merges.addAll(affordable(deepestFirst, pace(deepestFirst.get(0), budget), room));
     }
-    merges.addAll(affordable(deepestFirst, budget, room));
     return merges;
+  }
+
+  /** All slices fill their tier at once. Their merges begin slowly, so no one day bears them. */
+  private long pace(Merge deepest, long budget) {
+    double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
+    return lateness > 1 ? Math.max(budget, deepest.bytes()) : (long) (lateness * budget);
   }
 
   private List<Slice> slicesWithout(List<Merge> merges) {

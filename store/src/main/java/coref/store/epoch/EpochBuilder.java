@@ -12,6 +12,8 @@ import coref.inference.rounds.Recovery.Action;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.stage.KeyRange;
@@ -206,7 +208,7 @@ final class EpochBuilder {
         Directory.update(pipeline, outcome.resolution(), base.epoch() + 1, Pass.of(true, true));
         // A task that was given up could still be storing blobs under the next epoch's number.
         writing.set(true);
-        commit(outcome, pipeline, workers);
+        commit(outcome, pipeline, workers, true);
       }
       return Optional.of(finish(start));
     }
@@ -245,13 +247,18 @@ final class EpochBuilder {
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         Pipeline pipeline = new Pipeline(new BoundedWorkers(workers, taskBytes));
         Outcome outcome = resolve(pipeline, Pass.of(first, last), taken, refit);
-        commit(outcome, pipeline, workers);
+        // A refit ends most loads, and its review would leave their merges to the first days.
+        Refit underWay = outcome.resolution().refit();
+        boolean reviewing = underWay != null && underWay.phase() == Phase.REVIEWING;
+        commit(outcome, pipeline, workers, reviewing && mentions == 0);
       }
     }
 
     /** Writes the segments of a pass, on which the next builds. */
-    private void commit(Outcome outcome, Pipeline pipeline, EpochWorkers workers) {
-      Tally written = write(pipeline, ration.mergedBytes());
+    private void commit(
+        Outcome outcome, Pipeline pipeline, EpochWorkers workers, boolean unhurried) {
+      Compactor.Limits limits = limits(ration.mergedBytes());
+      Tally written = write(pipeline, unhurried ? limits.unhurried() : limits);
       built = assemble(outcome, written, pipeline, workers.reports());
       first = false;
       totals.add(outcome.totals());
@@ -267,7 +274,7 @@ final class EpochBuilder {
         Pipeline pipeline = new Pipeline(workers);
         resolve(pipeline, Pass.EARLIER, source.within(KeyRange.NONE).during(nothing), false);
         pipeline.defer(new WriteOneRow());
-        discard(write(pipeline, 0));
+        discard(write(pipeline, limits(0)));
       }
     }
 
@@ -314,9 +321,11 @@ final class EpochBuilder {
               resolver.resolve(pipeline, base.epoch() + 1, pass, built.resolution(), taken, refit));
     }
 
-    private Tally write(Pipeline pipeline, long mergedBytes) {
-      Compactor.Limits limits =
-          Compactor.Limits.DEFAULT.within(mergedBytes / FAMILIES_AT_ONCE, ration.slack());
+    private Compactor.Limits limits(long mergedBytes) {
+      return Compactor.Limits.DEFAULT.within(mergedBytes / FAMILIES_AT_ONCE, ration.slack());
+    }
+
+    private Tally write(Pipeline pipeline, Compactor.Limits limits) {
       return pipeline.run(new WriteSegments(base.epoch() + 1, limits));
     }
 

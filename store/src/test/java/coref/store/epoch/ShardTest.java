@@ -286,6 +286,20 @@ final class ShardTest {
   }
 
   @Test
+  void anEpochWithoutWritesMergesOnlyIfItIsUnhurried() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(2000).toArray();
+    for (int i = 0; i < 3; i++) {
+      epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
+    }
+    long before = storedBytes();
+    epoch(0, limits(1, 1 << 20), shard -> {});
+    assertThat(storedBytes()).isEqualTo(before);
+    epoch(0, limits(1, 1 << 20).unhurried(), shard -> {});
+    assertThat(storedBytes()).isLessThan(before / 2);
+  }
+
+  @Test
   void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
     Table keys = Tables.of(0).keys();
     for (int i = 0; i < 2; i++) {
@@ -375,7 +389,7 @@ final class ShardTest {
         long step = (sharding.lastKey(shard) - first) / 1000;
         // Two large layers, whose merge falls due in the third epoch.
         int rows = epoch <= 2 ? 1000 : 50;
-        Compactor.Limits limits = new Compactor.Limits(1, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
+        Compactor.Limits limits = new Compactor.Limits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
         Stage fill =
             (own, mail, tally) ->
                 LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
