@@ -39,4 +39,6 @@ The common cause: each round judged by where mentions were *in that round*, and 
 Now a row lists, for each mention or sealed sub-entity that has moved in this epoch, its entity in the last snapshot. `Lineage` counts by that, and treats a retired id like any other claim.
 One rule replaces the special case. It costs about 17 bytes for each published mention that moves, until its row is next written, and no exchange.
 
-**What is left.** An epoch that is taken in several passes forgets the origins between them. The old id then leads to the new one.
+An epoch of several passes had the same hole, since each pass counted as an epoch and took the one before for published. They now share one number.
+
+**What is left.** A refit that switches to its new tables in the middle of such an epoch forgets the origins. The old id then leads to the new one.

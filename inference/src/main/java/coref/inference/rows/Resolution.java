@@ -84,6 +84,18 @@ public record Resolution(
   }
 
   public Resolution with(Quarantine quarantine) {
+    return with(epoch, quarantine);
+  }
+
+  /**
+   * This result of one pass, as the start of the next pass of the same epoch. That then knows what
+   * no snapshot has shown yet, and which entity each mention had in the last.
+   */
+  public Resolution stillAt(Resolution base) {
+    return with(base.epoch, quarantine);
+  }
+
+  private Resolution with(long epoch, Quarantine quarantine) {
     return new Resolution(
         epoch,
         mentions,

@@ -316,9 +316,9 @@ final class EpochBuilder {
     private Outcome resolve(Pipeline pipeline, Pass pass, Source taken, boolean refit) {
       ration = rations.draw(pipeline, built, mentions);
       models.follow(built, ration.refit());
+      Resolution previous = built.resolution().stillAt(base.resolution());
       return site.host(
-          () ->
-              resolver.resolve(pipeline, base.epoch() + 1, pass, built.resolution(), taken, refit));
+          () -> resolver.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));
     }
 
     private Compactor.Limits limits(long mergedBytes) {

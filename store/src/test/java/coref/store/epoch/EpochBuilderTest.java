@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -80,6 +81,38 @@ final class EpochBuilderTest {
     assertThat(resolved()).hasSize(1600);
     assertThat(created().stream().mapToLong(EntityChange::mentions).sum()).isEqualTo(1600);
     assertThat(created()).hasSize((int) snapshot.resolution().entities());
+  }
+
+  /** Where the first revision is in the earlier pass, it joins the firm, and the second leaves. */
+  @Test
+  void anEntityThatOnePassMergesAwayAndTheNextTakesOutKeepsItsId() throws IOException {
+    int alone = 40;
+    build(4 * alone, i -> company("m" + i, i < alone ? 1000 + i : i % alone, 0));
+    List<String> before = entitiesOf(alone);
+    assertThat(before).doesNotHaveDuplicates();
+
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+    build(2 * alone, i -> company("m" + i / 2, i % 2 * 1000 + i / 2, 1 + i % 2));
+
+    assertThat(passes).isEqualTo(2);
+    assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
+  private static Mention company(String id, int number, long revision) {
+    String code = Long.toString(new SplittableRandom(number).nextLong(1L << 40, 1L << 41), 36);
+    Map<String, String> attrs = Map.of("identifier", code);
+    return new Mention(
+        id, null, Mention.Type.COMPANY, code + " Ltd", attrs, null, revision, Map.of());
+  }
+
+  private List<String> entitiesOf(int count) {
+    SnapshotReader reader = local.reader(snapshot);
+    return IntStream.range(0, count)
+        .mapToObj(i -> reader.mention("m" + i).join().orElseThrow().entity())
+        .toList();
   }
 
   @Test
