@@ -93,22 +93,24 @@ final class DamageMonitor implements AutoCloseable {
     if (snapshot == null) {
       return;
     }
-    found = storage.suspectsDamage() ? find(snapshot) : Damage.NONE;
-    if (found.ledgers().isEmpty()) {
+    Damage now = storage.suspectsDamage() ? find(snapshot) : Damage.NONE;
+    if (now.ledgers().isEmpty()) {
       undamagedAtNanos = System.nanoTime();
     }
-    if (!found.equals(stored)) {
+    if (!now.equals(stored)) {
       EpochPointer pointer = storage.pointer();
-      if (!found.ledgers().isEmpty()) {
-        LOG.error("{} They are {}", found.advice(), found.ledgers());
+      if (!now.ledgers().isEmpty()) {
+        LOG.error("{} They are {}", now.advice(), now.ledgers());
       } else if (!pointer.consent().equals(Damage.Consent.NONE)) {
         pointer.consent(Damage.Consent.NONE);
       }
-      if (stored != null || !found.equals(pointer.damage())) {
-        pointer.record(found);
+      if (stored != null || !now.equals(pointer.damage())) {
+        pointer.record(now);
       }
-      stored = found;
+      stored = now;
     }
+    // Last, so that the status lists the ledgers before epochs are said to wait for them.
+    found = now;
   }
 
   private Damage find(Manifest snapshot) throws IOException {
