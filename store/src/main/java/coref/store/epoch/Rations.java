@@ -107,8 +107,7 @@ final class Rations {
     RefitRoom verdict = judge(refit, wanted <= room);
     long left = spare - (verdict == RefitRoom.ENOUGH ? slice : 0);
     // Garbage that was borne while the disks had room must not cost a refit its own.
-    boolean refitWaits =
-        verdict == RefitRoom.NOT_YET && noRoomSince != null && refit != null && refit.needsRoom();
+    boolean refitWaits = verdict == RefitRoom.NOT_YET && noRoomSince != null;
     return new Ration(
         verdict,
         (left >> Math.min(failures, Long.SIZE - 1)) / copies,
@@ -118,7 +117,8 @@ final class Rations {
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
   private RefitRoom judge(Refit refit, boolean fitsAlone) {
     long now = clock.getAsLong();
-    noRoomSince = fitsAlone ? null : Objects.requireNonNullElse(noRoomSince, now);
+    boolean waits = !fitsAlone && refit != null && refit.needsRoom();
+    noRoomSince = waits ? Objects.requireNonNullElse(noRoomSince, now) : null;
     boolean hopeless = noRoomSince != null && hasPassed(PATIENCE, noRoomSince);
     if (!hopeless && failedSlices < MOST_FAILED_SLICES) {
       return refitFits && failures == 0 ? RefitRoom.ENOUGH : RefitRoom.NOT_YET;

@@ -121,6 +121,14 @@ final class FullDiskTest {
     assertThat(resolution().model()).isEqualTo(before.model());
     assertThat(disk.free()).isGreaterThan(2 * LITTLE);
     requireWholeAndExact();
+
+    // However long the disks have been full, the next refit gives compaction time to make room.
+    disk.leave(LITTLE);
+    publish();
+    now += Rations.PATIENCE.toNanos();
+    files.pointer().requestRefit();
+    publish();
+    assertThat(resolution().refit()).isNotNull();
   }
 
   private Resolution resolution() {
