@@ -31,6 +31,7 @@ and some throwaway prototypes from before this repository.
 
 **The search**
 
+- [Attach first: a day in 14 stages](attach-first.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Taking a sealed entity apart](taking-entities-apart.md)

@@ -1,5 +1,7 @@
 # What a day's mention costs the search
 
+*Overtaken in part by [attaching first](attach-first.md), which replaced "look first" and the three rounds.*
+
 Hardware: a 32-core Xeon VM at 2.3 GHz, shared with other work. Times are the stages' own CPU with
 rows in memory, good to about a fifth; counts are exact. The corpora are `coref generate` with
 `--mentions 2000000 --seed 501`, `--mentions 500000 --seed 502`, and `--mentions 600000 --seed 503
