@@ -40,6 +40,9 @@ import picocli.CommandLine.Spec;
         "Score and F1 after each round, for the search and the paper's baselines, as CSV.")
 final class AblateCommand implements Runnable {
   private static final double[] TEMPERATURES = {0.125, 0.25, 0.5, 1, 2, 4, 8, 16};
+  private static final double[] REHEATED_FROM = {0, 1, 3, 8};
+  private static final int REHEATED_SWEEPS = 5;
+  private static final long WORK_PER_MENTION = 200;
 
   @Spec CommandSpec spec;
 
@@ -67,6 +70,14 @@ final class AblateCommand implements Runnable {
   @Option(names = "--acceptance", description = "Prints acceptance against temperature instead.")
   boolean acceptance;
 
+  @Option(names = "--idle-passes", description = "Of the idle search, after one has settled.")
+  int idlePasses;
+
+  @Option(
+      names = "--annealing",
+      description = "Prints what annealing adds to greedy moves, at each temperature, instead.")
+  boolean annealing;
+
   @Override
   public void run() {
     Map<String, Long> truth = new HashMap<>();
@@ -80,6 +91,8 @@ final class AblateCommand implements Runnable {
     PrintWriter out = spec.commandLine().getOut();
     if (acceptance) {
       printAcceptance(model, out);
+    } else if (annealing) {
+      printAnnealing(model, truth, out);
     } else {
       out.println(
           "baseline,round,cpu_s,proposals,accepted,moved_mentions,score,precision,recall,f1");
@@ -94,12 +107,13 @@ final class AblateCommand implements Runnable {
         new Resolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
       double spent = 0;
       boolean settled = false;
-      for (int round = 1; spent < seconds && !settled; round++) {
+      int passes = 0;
+      for (int round = 1; spent < seconds && (!settled || passes < idlePasses); round++) {
         double start = cpuSeconds();
         Resolution resolution =
             round == 1
                 ? resolver.advance(new FileSource(List.of(LocalFile.of(file))), false)
-                : resolver.advance();
+                : settled ? resolver.searchAgain(++passes, 1) : resolver.advance();
         spent += cpuSeconds() - start;
         settled = baseline.settles() && resolution.settled();
         Tally totals = resolver.totals();
@@ -107,7 +121,7 @@ final class AblateCommand implements Runnable {
         out.printf(
             Locale.ROOT,
             "%s,%d,%.2f,%d,%d,%d,%d,%.4f,%.4f,%.4f%n",
-            baseline.label(),
+            baseline.label() + (passes > 0 ? "+idle" : ""),
             round,
             spent,
             totals.get(Counts.PROPOSALS),
@@ -150,6 +164,47 @@ final class AblateCommand implements Runnable {
       }
       double accepted = effort.accepted() / (5.0 * entities.parts());
       out.printf(Locale.ROOT, "%s,%.5f,%d%n", temperature, accepted, entities.score());
+    }
+  }
+
+  /** One worker owns everything and settles greedily; then each temperature gets the same work. */
+  private void printAnnealing(Model model, Map<String, Long> truth, PrintWriter out) {
+    List<Part> parts = new ArrayList<>();
+    List<Long> labels = new ArrayList<>();
+    MentionFiles.read(
+        file,
+        mention -> {
+          parts.add(Part.arrival(parts.size(), model.summarize(mention)));
+          labels.add(truth.get(mention.id()));
+        });
+    out.println("temperature,score,precision,recall,f1");
+    for (double temperature : REHEATED_FROM) {
+      OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
+      Sampler placing = new Sampler(entities, new Tactics(true, true, 0, 1), seed, new Effort());
+      placing.place();
+      placing.settle();
+      Tactics tactics = new Tactics(true, true, temperature, REHEATED_SWEEPS, temperature > 0);
+      Effort effort = new Effort();
+      for (int run = 1; effort.work() < WORK_PER_MENTION * parts.size(); run++) {
+        Sampler sampler = new Sampler(entities, tactics, seed + run, effort);
+        sampler.reconsiderAll();
+        sampler.settle();
+        effort.score(parts.size() / 100 + 1); // So that it ends even if there is nothing to try.
+      }
+      Evaluation evaluation = new Evaluation();
+      for (Whole entity : entities.entities()) {
+        long id = entity.parts().get(0).handle();
+        entity.parts().forEach(part -> evaluation.add(labels.get((int) part.handle()), id));
+      }
+      Measure quality = evaluation.scores().bCubed();
+      out.printf(
+          Locale.ROOT,
+          "%s,%d,%.4f,%.4f,%.4f%n",
+          temperature,
+          entities.score(),
+          quality.precision(),
+          quality.recall(),
+          quality.f1());
     }
   }
 

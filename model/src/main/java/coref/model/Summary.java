@@ -384,6 +384,11 @@ public final class Summary {
     return keySource().furtherKey();
   }
 
+  /** Of a mention or a few: keys that the index has no room for, since many may hold them. */
+  public long[] coarseKeys() {
+    return isBlank() ? new long[0] : keySource().coarse();
+  }
+
   /** Hashes of its name, birth date and heaviest values: what tells it from others with its key. */
   public int[] valueHashes() {
     return keySource().valueHashes();

@@ -3,7 +3,6 @@ package coref.inference.rounds;
 import coref.inference.rounds.Distributor.Outcome;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Slice;
-import coref.inference.sampler.Tactics;
 import coref.inference.stage.Pipeline;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
@@ -38,7 +37,9 @@ public final class IdleSearch {
         new Context(
             previous.epoch() + 1,
             0,
-            settings.withSeed(Hashes.of(settings.seed(), pass)).withTactics(Tactics.REHEATING),
+            settings
+                .withSeed(Hashes.of(settings.seed(), pass))
+                .withTactics(settings.tactics().whenIdle()),
             models,
             previous.model().address(),
             previous.generation(),

@@ -12,10 +12,12 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.Hashes;
 import coref.model.Model;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,7 +25,8 @@ import java.util.List;
  * sends the key's shard one of its parts that holds it, drawn anew in each pass.
  *
  * <p>The holders of a key that would overload that shard are divided by a min-hash of their values.
- * So the more alike two of them are, the likelier they meet, and each pass is another chance.
+ * So the more alike two of them are, the likelier they meet, and each pass is another chance. If
+ * that is not enough they are divided at random.
  */
 record ScanKeys(Context context, Slice slice) implements Stage {
   /** The bits of a short key that do not decide its shard, so that all shards share each slice. */
@@ -49,13 +52,29 @@ record ScanKeys(Context context, Slice slice) implements Stage {
           collect(context.entity(id, row, model), holders, mail);
           return true;
         });
-    Long2IntOpenHashMap bytes = new Long2IntOpenHashMap();
-    holders.forEach(holder -> bytes.addTo(holder.key(), holder.summary().length));
-    long hot = context.settings().taskBytes() / KEYS_IN_A_TASK / shard.sharding().shards();
-    for (Holder holder : holders) {
-      boolean divided = bytes.get(holder.key()) > hot && holder.isSummarized();
-      holder.send(divided ? byMinHash(holder, model) : holder.key(), mail);
+    long hot = 1 + context.settings().taskBytes() / KEYS_IN_A_TASK / shard.sharding().shards();
+    long[] addresses = holders.stream().mapToLong(Holder::key).toArray();
+    Long2LongMap bytes = bytesByAddress(holders, addresses);
+    for (int i = 0; i < addresses.length; i++) {
+      if (bytes.get(addresses[i]) > hot && holders.get(i).isSummarized()) {
+        addresses[i] = byMinHash(holders.get(i), model);
+      }
     }
+    bytes = bytesByAddress(holders, addresses);
+    for (int i = 0; i < addresses.length; i++) {
+      long pieces = Long.highestOneBit(1 + 2 * (bytes.get(addresses[i]) / hot));
+      long piece = context.seed(holders.get(i).entity()) & (pieces - 1);
+      long address = piece == 0 ? addresses[i] : Hashes.of(addresses[i], piece);
+      holders.get(i).send(Sharding.key(address), mail);
+    }
+  }
+
+  private static Long2LongMap bytesByAddress(List<Holder> holders, long[] addresses) {
+    Long2LongOpenHashMap bytes = new Long2LongOpenHashMap(addresses.length);
+    for (int i = 0; i < addresses.length; i++) {
+      bytes.addTo(addresses[i], HOLDER_BYTES + holders.get(i).summary().length);
+    }
+    return bytes;
   }
 
   private void collect(StoredEntity entity, List<Holder> holders, Mail mail) {
@@ -65,7 +84,7 @@ record ScanKeys(Context context, Slice slice) implements Stage {
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get((first + i) % parts.size());
       byte[] summary = null;
-      for (long key : part.keys()) {
+      for (long key : keysOf(part)) {
         if (isInSlice(key) && taken.add(key)) {
           if (summary == null) {
             summary = part.size() > MAX_SUMMARIZED ? new byte[0] : Part.pack(part.summary());
@@ -76,6 +95,16 @@ record ScanKeys(Context context, Slice slice) implements Stage {
         }
       }
     }
+  }
+
+  private static long[] keysOf(Part part) {
+    long[] listed = part.keys();
+    long[] coarse = part.size() > MAX_SUMMARIZED ? new long[0] : part.summary().coarseKeys();
+    long[] keys = Arrays.copyOf(listed, listed.length + coarse.length);
+    for (int i = 0; i < coarse.length; i++) {
+      keys[listed.length + i] = Sharding.shortKey(coarse[i]);
+    }
+    return keys;
   }
 
   private boolean isInSlice(long key) {
@@ -89,6 +118,6 @@ record ScanKeys(Context context, Slice slice) implements Stage {
     for (int value : model.read(new ByteReader(holder.summary())).valueHashes()) {
       least = Math.min(least, Hashes.of(seed, value));
     }
-    return Sharding.key(Hashes.of(seed, least));
+    return Hashes.of(seed, least);
   }
 }

@@ -3,7 +3,7 @@ package coref.inference.sampler;
 import java.io.Serializable;
 
 /**
- * How a worker searches. Anything but the two constants is a baseline to measure against.
+ * How a worker searches. Anything but {@link #STANDARD} is a baseline to measure against.
  *
  * @param informed whether candidates come from the key index, or uniformly as in the paper
  * @param subEntities whether groups of mentions move as one, in merges and splits too
@@ -17,10 +17,22 @@ public record Tactics(
 
   public static final Tactics STANDARD = new Tactics(true, true, 1, 1);
 
-  /** For the idle search, which has the time. */
-  public static final Tactics REHEATING = new Tactics(true, true, 3, 5, true);
+  /** The idle search has the time to anneal from so much higher, and for so much longer. */
+  private static final int IDLE_TEMPERATURE = 3;
+
+  private static final int IDLE_SWEEPS = 5;
 
   public Tactics(boolean informed, boolean subEntities, double temperature, int sweeps) {
     this(informed, subEntities, temperature, sweeps, false);
+  }
+
+  /** The same for the idle search. Greedy tactics stay greedy. */
+  public Tactics whenIdle() {
+    return new Tactics(
+        informed,
+        subEntities,
+        IDLE_TEMPERATURE * temperature,
+        IDLE_SWEEPS * sweeps,
+        temperature > 0);
   }
 }

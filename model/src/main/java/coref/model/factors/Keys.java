@@ -32,6 +32,7 @@ public record Keys(
   /** Of the heaviest values, so many are also paired with each other if the name is hot. */
   private static final int PAIRED_TOKENS = 3;
 
+  private static final int COARSE_TOKENS = 4;
   private static final int HASHED_TOKENS = 16;
 
   // In nats: the logs of how many entities hold one of a name's keys.
@@ -74,10 +75,29 @@ public record Keys(
     return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
   }
 
+  /**
+   * Further keys, for a search that stores none and can tell a crowd's members apart: the clan
+   * however common it is, and the heaviest values whatever the clan, which may be mistyped or
+   * changed.
+   */
+  public long[] coarse() {
+    NameKeys named = name.keys(weights);
+    int[] tokens = circumstances.heaviest(COARSE_TOKENS);
+    long[] keys = new long[tokens.length + 1];
+    for (int t = 0; t < tokens.length; t++) {
+      keys[t] = Kind.VALUE.key(tokens[t], Token.isCommon(tokens[t]) ? named.other : 0, weights);
+    }
+    keys[tokens.length] = named.clanKey;
+    return keys;
+  }
+
   /** Hashes of the values that keys are made from, each by itself however common it is. */
   public int[] valueHashes() {
     IntArrayList hashes = new IntArrayList(circumstances.heaviest(HASHED_TOKENS));
-    hashes.add(Long.hashCode(nameKey()));
+    NameKeys named = name.keys(weights);
+    hashes.add(Long.hashCode(named.wholeKey));
+    hashes.add(Long.hashCode(named.clanKey));
+    hashes.add(Long.hashCode(named.other));
     if (birthDate != null) {
       hashes.add(Long.hashCode(birthDate.code()));
       hashes.add(Long.hashCode(furtherKey()));
