@@ -81,7 +81,7 @@ public final class Sample {
             mention.type().ordinal(),
             Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
     if (mention.type() == Mention.Type.PERSON) {
-      variants.offer(whole.get());
+      variants.offer(whole.get(), name.words());
     }
     if (uniform.wants(id) || clans.wants(clan)) {
       ByteWriter out = new ByteWriter(512);

@@ -75,8 +75,9 @@ class NamesTest {
       String family = register.word();
       String number = register.number();
       for (String given : List.of("Malgorzata", "Gosia")) {
-        String name = (i < 4 ? given : register.word()) + " " + family;
-        variants.offer(person(name, "identifier", number));
+        Mention mention =
+            person((i < 4 ? given : register.word()) + " " + family, "identifier", number);
+        variants.offer(mention, Features.of(mention).name().words());
       }
     }
     List<Observation> others =

@@ -6,7 +6,7 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
 import coref.model.Mention;
-import coref.model.features.Features;
+import coref.model.features.AttributeKeys;
 import coref.model.features.Words;
 import java.util.List;
 
@@ -19,6 +19,9 @@ public final class NameVariants {
   /** More names under one identifier are those of strangers who share a placeholder. */
   private static final int MAX_NAMES = 8;
 
+  /** A shorter date lacks its day, and a shorter identifier is often a stand-in. */
+  private static final int MIN_CODE = 8;
+
   private final Reservoir reservoir;
 
   /** Both limits count mentions. */
@@ -26,28 +29,28 @@ public final class NameVariants {
     reservoir = new Reservoir(capacity, perPerson);
   }
 
-  /** Offers the mention of a person. */
-  public void offer(Mention mention) {
-    Features features = Features.withoutFields(mention);
-    List<String> words = features.name().words();
+  /** Offers the mention of a person, with the words of its name. */
+  public void offer(Mention mention, List<String> words) {
     String given = words.get(0);
     String family = words.get(words.size() - 1);
     if (words.size() == 1 || given.length() == 1 || family.length() == 1) {
       return;
     }
-    if (features.identifier() != null) {
-      offer(Hashes.of(0, Hashes.of(features.identifier())), mention, given, family);
-    }
-    if (features.birthDate() != null && features.birthDate().length() == 8) {
-      offer(
-          Hashes.of(Hashes.of(features.birthDate()), Words.sound(family)), mention, given, family);
-    }
-  }
-
-  private void offer(long person, Mention mention, String given, String family) {
-    if (reservoir.wants(person)) {
-      reservoir.offer(person, Hashes.of(mention.id()), (given + " " + family).getBytes(UTF_8));
-    }
+    // Nearly all mentions are turned away, so they are drawn by the values as written.
+    mention
+        .attrs()
+        .forEach(
+            (key, value) -> {
+              String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.canonical(key);
+              boolean born = canonical.equals("birth_date");
+              if (born || canonical.equals("identifier")) {
+                long person = Hashes.of(Hashes.of(value), born ? Words.sound(family) : 0);
+                if (reservoir.wants(person)) {
+                  byte[] name = (given + " " + family).getBytes(UTF_8);
+                  reservoir.offer(person, Hashes.of(mention.id()), name);
+                }
+              }
+            });
   }
 
   /** For each person who has several, the distinct pairs of a first and a last word. */
