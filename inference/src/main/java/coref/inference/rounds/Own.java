@@ -15,8 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Samples each super-entity that was placed here. These entities have settled before, so the search
- * is greedy: the score only rises from round to round, and an id changes only for a reason.
+ * Samples each super-entity that was placed here. These entities have settled before, so only gains
+ * are kept: the score only rises from round to round, and an id changes only for a reason.
  */
 record Own(Context context) implements Stage {
   private static final int LARGE = 256;

@@ -25,7 +25,7 @@ public final class Sampler {
   private static final int WORK_PER_MENTION = 400;
 
   /** In mentions. Sweeps over large sealed parts are dear, and hardly ever move them. */
-  private static final int MAX_REHEATED = 4096;
+  private static final int MAX_REHEATED_PART = 4096;
 
   private final OwnedEntities entities;
   private final Tactics tactics;
@@ -120,11 +120,13 @@ public final class Sampler {
    */
   public void settle() {
     long size = 0;
+    long largest = 0;
     for (int part = 0; part < entities.parts(); part++) {
       size += entities.part(part).size();
+      largest = Math.max(largest, entities.part(part).size());
     }
     climb(size);
-    if (tactics.reheats() && entities.parts() > 2 && size <= MAX_REHEATED) {
+    if (tactics.reheats() && entities.parts() > 2 && largest <= MAX_REHEATED_PART) {
       Checkpoint checkpoint = new Checkpoint(entities);
       for (int left = tactics.sweeps(); left > 0; left--) {
         sweep(temperature(left));

@@ -85,7 +85,8 @@ public record Keys(
     int[] tokens = circumstances.heaviest(COARSE_TOKENS);
     long[] keys = new long[tokens.length + 1];
     for (int t = 0; t < tokens.length; t++) {
-      keys[t] = Kind.VALUE.key(tokens[t], Token.isCommon(tokens[t]) ? named.other : 0, weights);
+      boolean common = Token.crowding(tokens[t]) == Crowding.COMMON;
+      keys[t] = Kind.VALUE.key(tokens[t], common ? named.other : 0, weights);
     }
     keys[tokens.length] = named.clanKey;
     return keys;

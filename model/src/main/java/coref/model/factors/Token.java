@@ -26,10 +26,6 @@ final class Token {
     return Crowding.ALL[token & 3];
   }
 
-  static boolean isCommon(int token) {
-    return (token & 1) != 0;
-  }
-
   /** The weight if the value is common, or else 0. A branch here would be mispredicted. */
   static long ifCommon(int token, long weight) {
     return weight & -(token & (token >> 1) & 1);
