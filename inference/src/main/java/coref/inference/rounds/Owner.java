@@ -230,7 +230,7 @@ final class Owner {
     store(
         host.id(),
         StoredEntity.row(
-            joined.parts(), joined.summary(), host.transfers(), true, context.epoch()));
+            joined.parts(), joined.summary(), host.transfers(), host.published(), context.epoch()));
   }
 
   /** Most entities are sampled at home, and nobody else reads them before the next stage. */
