@@ -46,7 +46,7 @@ On a skewed corpus (`--mentions 600000 --seed 1503 --profile skewed`, four epoch
 
 **Attaching first did not make the search cheaper.** It writes 0.9 entity rows a mention where there were 2.1, but it scores half as many offers again.
 Through `serve` (`bench/one-day`, `89cd70c` against `7b7ed60`, side by side at a load of 70, one run) a warm day took 5.5 CPU-seconds against 5.1, and the base 91 against 104.
-We kept it for the stages, which are what a cluster pays for, and for the accuracy. [Better keys](../docs/inference.md#large-entities-and-common-names) have since cut the offers.
+We kept it for the stages, which are what a cluster pays for, and for the accuracy.
 
 ## What we got wrong
 
@@ -71,4 +71,14 @@ Of a day's 30,000 mentions, with the old keys:
 | the round, two or more | 15,700 | 840 | |
 | one | 41,700 | 130 | |
 
-So there is no cut that is free: each kind finds something. What would help is to reject a candidate without reading it.
+So each kind finds something. One cut is free, though. A mention with only weak candidates seldom attaches, and then has the same ones scored again in the round. So it now skips the first
+scoring. With the new keys (`7b4ed6b`, six epochs), for a least vote of its best candidate:
+
+| least vote | offers | F1: all | the days |
+| --- | --- | --- | --- |
+| none | 10.2 | .9637 | .9648 |
+| **0.75: more than any one key has** | 9.1 | .9638 | .9653 |
+| 1.1 | 8.9 | .9638 | .9657 |
+| 1.5 | 9.0 | .9638 | .9658 |
+
+A higher one moves more of the gain into the round, and in a crowded corpus that would bring on a second. What would help beyond this is to reject a candidate without reading it.

@@ -17,6 +17,12 @@ record Offer(Context context) implements Stage {
   private static final int MOST_CLOSE = 2;
 
   /**
+   * More than the vote of any one key. A mention with no such candidate will probably start an
+   * entity, which probes in the next round. Offering it now too would score the same pairs twice.
+   */
+  private static final double WORTH_ATTACHING = 0.75;
+
+  /**
    * A copy of an entity.
    *
    * @param keys some that it shares with the candidate, the rarest first
@@ -53,7 +59,10 @@ record Offer(Context context) implements Stage {
     tally.add(Counts.OFFERS, offers[0]);
   }
 
-  private static int offer(long entity, byte[] row, List<Candidate> best, Mail mail) {
+  private int offer(long entity, byte[] row, List<Candidate> best, Mail mail) {
+    if (context.attaching() && best.stream().allMatch(one -> one.votes() < WORTH_ATTACHING)) {
+      return 0;
+    }
     byte[] head = StoredEntity.head(row);
     for (int place = 0; place < best.size(); place++) {
       Candidate candidate = best.get(place);

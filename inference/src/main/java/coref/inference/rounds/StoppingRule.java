@@ -21,7 +21,7 @@ record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
 
   /** For so many mentions that have been attached first. */
   static StoppingRule afterAttaching(long mentions) {
-    return new StoppingRule(1, 0.05, mentions / 100);
+    return new StoppingRule(1, 0.1, mentions / 100);
   }
 
   /** Given the tally of the first sampling, and of each round since. */
