@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.model.factors.Keys;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,17 +11,20 @@ import java.util.List;
  * An entity that another shares keys with. Every shared key is a vote, and a rare key a strong one.
  */
 final class Candidate {
-  private static final int MOST = 8;
+  private static final int MOST = Integer.getInteger("most", 8);
   private static final int MOST_KEYS = 9;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
-  private static final double LEAST_SHARE = 0.25;
+  private static final double LEAST_SHARE = Integer.getInteger("share", 25) / 100.0;
 
   /**
    * The vote of one key that eleven entities hold. It is enough however good the best candidate is,
    * since the two may be pieces of one entity, which only this newcomer connects.
    */
-  private static final double ENOUGH = 0.3;
+  private static final double ENOUGH = Integer.getInteger("abs", 30) / 100.0;
+
+  private static final double WEAK_VOTE = Integer.getInteger("wv", 100) / 100.0;
+  private static final double FLOOR = Integer.getInteger("floor", 0) / 100.0;
 
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
@@ -40,7 +44,7 @@ final class Candidate {
     Long2ObjectMap<Candidate> all = new Long2ObjectLinkedOpenHashMap<>(32);
     double most = 0;
     for (Pair pair : pairs) {
-      double vote = 1 / Math.sqrt((double) pair.holders());
+      double vote = (Keys.isWeak(pair.key()) ? WEAK_VOTE : 1) / Math.sqrt((double) pair.holders());
       for (long entity : pair.candidates()) {
         Candidate candidate = all.computeIfAbsent(entity, Candidate::new);
         candidate.add(pair.key(), vote);

@@ -24,6 +24,8 @@ record Context(
     LISTING,
     /** It is only read, by new mentions that look for old entities to join. */
     ATTACHING,
+    /** As in listing, after the new mentions have looked. */
+    ATTACHED,
     /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
     RESCORING
   }
@@ -44,6 +46,8 @@ record Context(
   boolean attaching() {
     return mode == Mode.ATTACHING;
   }
+
+  static final int P = Integer.getInteger("p", 0);
 
   boolean rescoring() {
     return mode == Mode.RESCORING;

@@ -176,7 +176,7 @@ final class Owner {
     if (forebear != null) {
       unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
     } else {
-      unsettle(id, postings.update(old, sealed, ALL_KEYS, Curiosity.ALL));
+      unsettle(id, postings.update(old, sealed, context.mode() == Context.Mode.ATTACHED && context.round() == 0 && (Context.P == 2 || Context.P == 1 && whole.summary().size() == 1) ? key -> !coref.model.factors.Keys.isWeak(key) : ALL_KEYS, Context.P > 0 ? Curiosity.NONE : Curiosity.ALL));
     }
   }
 

@@ -17,6 +17,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
   /** A key is rare if no more entities than this hold it. */
   private static final int RARE = 8;
 
+  static final boolean Q = Boolean.getBoolean("q");
   private static final int PROBES = 4;
   private static final int INSISTS = 8;
   private static final int FLAGS = 4;
@@ -100,7 +101,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
               ? 0
               : probes(
                   insists.test(key),
-                  curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW));
+                  (curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW)) && !(Q && coref.model.factors.Keys.isWeak(key)));
       if (order != 0 || probes != 0 || reranked) {
         post(key, order < 0 ? News.REMOVES : order > 0 ? News.ADDS : News.HOLDS, probes, rank);
       }

@@ -44,6 +44,9 @@ public record Keys(
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
 
+  /** Low enough not to bear on a key's shard, and high enough to be kept in the key index. */
+  private static final long WEAK = 1L << 30;
+
   enum Kind {
     NAME,
     WORD,
@@ -57,8 +60,20 @@ public record Keys(
     private static final long KINDS = 17;
 
     long key(long first, long second, Weights weights) {
-      return Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second);
+      return strong(Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second));
     }
+  }
+
+  /**
+   * Whether sharing the key tells little even if few hold it, as namesakes in one city do. Under
+   * one in a hundred pairs that share only one such key would gain by joining.
+   */
+  public static boolean isWeak(long key) {
+    return (key & WEAK) != 0;
+  }
+
+  static long strong(long hash) {
+    return hash & ~WEAK;
   }
 
   /** Alike for the usual ways to write one name. */
@@ -137,12 +152,13 @@ public record Keys(
     for (int token : tokens) {
       Crowding crowding = Token.crowding(token);
       if (crowding != Crowding.COMMON || commons++ < TOKENS) {
-        keys.add(Kind.VALUE.key(token, enoughOf(named, crowding), weights));
+        long key = Kind.VALUE.key(token, enoughOf(named, crowding), weights);
+ keys.add(crowding == Crowding.COMMON ? key | WEAK : key);
       }
     }
-    if (tokens.length > 0) {
+    if (tokens.length > 0 && Token.crowding(tokens[0]) != Crowding.RARE) {
       // It may be rarer than the model can tell, and then finds the entity under any name.
-      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
+      keys.add(Kind.VALUE.key(tokens[0], 0, weights) | WEAK);
     }
     if (named.namesakes > HOT) {
       addPairs(tokens, named, keys);
@@ -181,10 +197,10 @@ public record Keys(
     for (long key : named.rareWordKeys) {
       keys.addIfRoom(key);
     }
-    keys.addIfRoom(named.beginningKey);
+    keys.addIfRoom(named.beginningKey | WEAK);
     for (int token : tokens) {
       if (Token.crowding(token) != Crowding.RARE) {
-        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights));
+        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights) | WEAK);
       }
     }
     if (named.clanHolders <= TOO_MANY_TO_TRY) {
