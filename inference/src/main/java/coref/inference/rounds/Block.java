@@ -21,7 +21,7 @@ import java.util.List;
  * @param listed the largest first. Until it is stored it may exceed the cap
  */
 record Block(long holders, List<Posting> listed) {
-  static final int CAP = Integer.getInteger("cap", 24);
+  static final int CAP = 24;
   private static final int ID_BYTES = 5;
   private static final byte[] NO_ROW = new byte[0];
 

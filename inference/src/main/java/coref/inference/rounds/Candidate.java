@@ -1,6 +1,5 @@
 package coref.inference.rounds;
 
-import coref.model.factors.Keys;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,20 +10,23 @@ import java.util.List;
  * An entity that another shares keys with. Every shared key is a vote, and a rare key a strong one.
  */
 final class Candidate {
-  private static final int MOST = Integer.getInteger("most", 8);
+  private static final int MOST = 5;
+
+  /** Where no candidate has these votes, none stands out, and more have to be tried. */
+  private static final double CLEAR = 1.5;
+
+  private static final int MOST_IF_UNCLEAR = 16;
+
   private static final int MOST_KEYS = 9;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
-  private static final double LEAST_SHARE = Integer.getInteger("share", 25) / 100.0;
+  private static final double LEAST_SHARE = 0.25;
 
   /**
    * The vote of one key that eleven entities hold. It is enough however good the best candidate is,
    * since the two may be pieces of one entity, which only this newcomer connects.
    */
-  private static final double ENOUGH = Integer.getInteger("abs", 30) / 100.0;
-
-  private static final double WEAK_VOTE = Integer.getInteger("wv", 100) / 100.0;
-  private static final double FLOOR = Integer.getInteger("floor", 0) / 100.0;
+  private static final double ENOUGH = 0.3;
 
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
@@ -44,7 +46,7 @@ final class Candidate {
     Long2ObjectMap<Candidate> all = new Long2ObjectLinkedOpenHashMap<>(32);
     double most = 0;
     for (Pair pair : pairs) {
-      double vote = (Keys.isWeak(pair.key()) ? WEAK_VOTE : 1) / Math.sqrt((double) pair.holders());
+      double vote = 1 / Math.sqrt((double) pair.holders());
       for (long entity : pair.candidates()) {
         Candidate candidate = all.computeIfAbsent(entity, Candidate::new);
         candidate.add(pair.key(), vote);
@@ -58,7 +60,7 @@ final class Candidate {
       }
     }
     best.sort((one, other) -> Double.compare(other.votes, one.votes));
-    return best.subList(0, Math.min(MOST, best.size()));
+    return best.subList(0, Math.min(most >= CLEAR ? MOST : MOST_IF_UNCLEAR, best.size()));
   }
 
   private void add(long key, double vote) {

@@ -24,7 +24,7 @@ record Context(
     LISTING,
     /** It is only read, by new mentions that look for old entities to join. */
     ATTACHING,
-    /** As in listing, after the new mentions have looked. */
+    /** The same as listing, after the new mentions have looked. */
     ATTACHED,
     /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
     RESCORING
@@ -47,7 +47,10 @@ record Context(
     return mode == Mode.ATTACHING;
   }
 
-  static final int P = Integer.getInteger("p", 0);
+  /** Whether this is the first sampling of mentions that have probed the key index already. */
+  boolean hasProbed() {
+    return mode == Mode.ATTACHED && round == 0;
+  }
 
   boolean rescoring() {
     return mode == Mode.RESCORING;

@@ -17,6 +17,7 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Model;
+import coref.model.factors.Keys;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -176,7 +177,9 @@ final class Owner {
     if (forebear != null) {
       unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
     } else {
-      unsettle(id, postings.update(old, sealed, context.mode() == Context.Mode.ATTACHED && context.round() == 0 && (Context.P == 2 || Context.P == 1 && whole.summary().size() == 1) ? key -> !coref.model.factors.Keys.isWeak(key) : ALL_KEYS, Context.P > 0 ? Curiosity.NONE : Curiosity.ALL));
+      // Its weak keys would lead to the namesakes that its mentions have just been offered to.
+      LongPredicate keys = context.hasProbed() ? key -> !Keys.isWeak(key) : ALL_KEYS;
+      unsettle(id, postings.update(old, sealed, keys, Curiosity.NONE));
     }
   }
 

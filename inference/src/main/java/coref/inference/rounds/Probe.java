@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
  * @param pairing whether a round may follow
  */
 record Probe(Context context, boolean pairing) implements Stage {
-  static final boolean WIDE = Boolean.getBoolean("wide");
   private static final int HOT = 512;
   private static final int LARGEST = 2;
   private static final int OTHERS = 4;
@@ -96,7 +95,7 @@ record Probe(Context context, boolean pairing) implements Stage {
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
         hosts.add(theirs.entity());
-      } else if ((!probes || block.holders() > Block.CAP) && (!WIDE || block.holders() <= 24)) {
+      } else if (!probes || block.holders() > Block.CAP) {
         // In a small block two probers are paired once, by the later.
         new Pair(key, block.holders(), new long[] {ours.entity()}).send(theirs.entity(), mail);
         visitors++;
@@ -111,8 +110,8 @@ record Probe(Context context, boolean pairing) implements Stage {
   /** The places in the block that the prober looks at. */
   private int[] others(long key, Block block, Posting prober) {
     List<Posting> listed = block.listed();
-    if (block.holders() <= Block.CAP * (WIDE ? 4 : 1)) {
-      return FIRST_PLACES[Math.min(listed.size(), Block.CAP)];
+    if (block.holders() <= Block.CAP) {
+      return FIRST_PLACES[listed.size()];
     }
     int largest = Math.min(LARGEST, listed.size());
     if (block.holders() > HOT) {

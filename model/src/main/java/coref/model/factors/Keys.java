@@ -35,6 +35,9 @@ public record Keys(
   private static final int COARSE_TOKENS = 4;
   private static final int HASHED_TOKENS = 16;
 
+  /** And so many are also paired with the name less its last word. */
+  private static final int SHORTENED_TOKENS = 2;
+
   // In nats: the logs of how many entities hold one of a name's keys.
   private static final double MAYBE_ONE_MORE = -2;
   private static final double TOO_MANY_TO_TRY = 4;
@@ -150,21 +153,33 @@ public record Keys(
     int[] tokens = circumstances.heaviest(ambiguous ? TOKENS_AMONG_NAMESAKES : TOKENS);
     int commons = 0;
     for (int token : tokens) {
-      Crowding crowding = Token.crowding(token);
-      if (crowding != Crowding.COMMON || commons++ < TOKENS) {
-        long key = Kind.VALUE.key(token, enoughOf(named, crowding), weights);
- keys.add(crowding == Crowding.COMMON ? key | WEAK : key);
+      if (Token.crowding(token) != Crowding.COMMON || commons++ < TOKENS) {
+        keys.add(valueKey(token, named));
       }
     }
     if (tokens.length > 0 && Token.crowding(tokens[0]) != Crowding.RARE) {
       // It may be rarer than the model can tell, and then finds the entity under any name.
       keys.add(Kind.VALUE.key(tokens[0], 0, weights) | WEAK);
     }
+    if (named.fullKey != 0 && named.namesakes > Crowding.FEW) {
+      keys.add(named.fullKey);
+    }
+    if (named.shortened != null && ambiguous) {
+      for (int t = 0; t < Math.min(SHORTENED_TOKENS, tokens.length); t++) {
+        keys.add(valueKey(tokens[t], named.shortened));
+      }
+    }
     if (named.namesakes > HOT) {
       addPairs(tokens, named, keys);
     }
     addWeaker(ambiguous ? new int[0] : tokens, named, keys);
     return keys.toArray();
+  }
+
+  private long valueKey(int token, NameKeys named) {
+    Crowding crowding = Token.crowding(token);
+    long key = Kind.VALUE.key(token, enoughOf(named, crowding), weights);
+    return crowding == Crowding.COMMON ? key | WEAK : key;
   }
 
   /** As little of the name as leaves few strangers who share it, and such a value too. */

@@ -37,6 +37,15 @@ final class NameKeys {
 
   final long[] rareWordKeys;
 
+  /** Of a person with three names or more: the whole key with a middle initial. Otherwise 0. */
+  final long fullKey;
+
+  /**
+   * Those of the name without its last word, or null. That may be a second family name, or a middle
+   * name after a family name that came first.
+   */
+  final NameKeys shortened;
+
   NameKeys(Wording name, Weights weights) {
     this.weights = weights;
     boolean person = weights.person();
@@ -68,6 +77,13 @@ final class NameKeys {
     clanHolders = weights.unique() - nats;
     namesakes = weights.unique() - (double) unitsOfWholeKey(name, person) / Value.PER_NAT;
     wholeKey = wholeKey(name, weights);
+    int words = name.words.length;
+    boolean middle = person && words > 2;
+    fullKey = middle ? Kind.NAME.key(wholeKey, name.words[1].charAt(0), weights) : 0;
+    shortened =
+        middle && name.words[words - 2].length() > 1
+            ? new NameKeys(withoutLastWord(name), weights)
+            : null;
     aliasKeys =
         Stream.iterate(name.alias, Objects::nonNull, alias -> alias.alias)
             .mapToLong(alias -> wholeKey(alias, weights))
@@ -91,6 +107,13 @@ final class NameKeys {
             ? Hashes.of(0, sound(name.first(), weights)) + Hashes.of(0, sound(name.last(), weights))
             : Words.sound(name.joined());
     return Kind.NAME.key(sounds, 0, weights);
+  }
+
+  private static Wording withoutLastWord(Wording name) {
+    int last = name.words.length - 2;
+    int[] weights = {name.weights[0], name.weights[last]};
+    String[] words = {name.words[0], name.words[last]};
+    return new Wording(words, weights, weights[0] + weights[1], name.shape, null);
   }
 
   private static int unitsOfWholeKey(Wording name, boolean person) {
