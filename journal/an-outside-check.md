@@ -120,3 +120,34 @@ Where it was wrong this time:
   That led to a fix in the gateway. Faults are now 130 s apart, and the return is reported by itself.
 - **The corpus is too small for some bugs.** Bug 21 needs a lost node's copies to fill the other disks: gigabytes. `gone-from-cramped-disks` passed on a
   commit that had the bug. It shows only that the fix does not stop the rebuilding for good.
+
+## A fourth reader: stock Spark, lost ledgers, upgrades
+
+The checker gained Spark's masters and workers as targets, combinations of faults, hard input, lost ledgers, and upgrades and restores under kills.
+[The results](../docs/faults.md). This reader wrote none of the product, but did read a few lines of it: to plant a failure, and to name the cause of bug 26.
+
+- **A salvage and a restore break the promises on purpose.** Teaching every check to excuse them would have weakened all of them. So they come after the
+  clients have stopped, and are judged by comparing exports. An upgrade needs no excuse: the clients go on through it.
+- **The new checks were run against `f378582`.** Old disks lost 438 and 1,074 acknowledged mentions there (seeds 1006 and 1118), and the huge entity ran a process out of memory
+  and stopped the epochs (seed 1119). `wide-filings` passed there (seed 1120), so it does not show the bug that it was written for. Its
+  120,000 mentions probably arrive over several epochs.
+- **The analysts found bug 26.** A test of reading a huge entity makes no decisions. The checker's clients do all things at once.
+
+Checks that were changed, and why:
+
+| check | was | is |
+| --- | --- | --- |
+| a stranger's download from Spark | any failure that did not speak of the secret counted as served | stock Spark always answers so. It now asks for blocks and for files that exist, and any frame of data, secret or mention id counts |
+| a decision never changes | all fields equal | the stream now gives a `ticket`. It is compared between streams, and the rest as before |
+| a snapshot's figures never change | all fields equal | the same, but that a newer version may add a field to an older epoch |
+| the feed of changes | one entry for each entity | an entry with exactly 1,000 destinations may be continued |
+| statuses | no 422 | a 422 for the explanation of a wide mention |
+| search, and contradictions | in every epoch | not in unsettled epochs with a quarantine, after a failure was planted |
+| a mention's digest | `"attrs": {}` differed from none | they are the same. Seed 1003 reported two such mentions as never sent |
+
+Where it was wrong:
+
+- **Its first test of old disks passed on the commit that had the bug.** It took the status's list of voters for all of them, saw three, and so restored only one
+  old disk. The list has only those that are up. Only the run against `f378582` showed that.
+- **We expected a stranger to get shuffle blocks,** since Spark looks a stream up before it asks for the secret. With encryption off we sniffed live stream ids, and asked 730,000
+  times for the next ones from another connection. None was served: Spark 4.3 binds a stream to its connection.

@@ -56,6 +56,8 @@ def _spark():
     for role in ("master", "worker", "executor"):
         yield f"kill-every-{role}", Kind(partial(spark.kill_every, role=role))
     yield "pause-every-master", Kind(spark.pause_every_master)
+    yield "pause-every-master-for-long", Kind(partial(spark.pause_every_master, seconds=[spark.LONG_PAUSE] * 2))
+    yield "pause-every-master-and-kill-distributor", Kind(spark.pause_every_master_and_kill_distributor)
     yield "paused-driver", Kind(spark.paused_driver)
 
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import struct
 import time
+from pathlib import Path
 
 from . import outages
 
@@ -12,6 +13,7 @@ SEGMENT = b"corefseg"
 RECORD = "mentions"
 DERIVED = ["entities", "profiles", "model"]
 """What a blob begins with: the first table of a segment of each derived family, or a model."""
+MAX_REMOVALS = 4
 
 
 def derived_lost(scene):
@@ -22,9 +24,7 @@ def derived_lost(scene):
     shards = scene.rng.sample(range(cluster.shards), scene.rng.choice([1, cluster.shards]))
     rebuilds, before = cluster.rebuilds(), scene.workload.readers.newest
     with scene.fault(cluster.nodes, what=f"{kinds} of {len(shards)} shards"):
-        with all_stopped(scene):
-            for file in blobs(scene, kinds, shards):
-                file.unlink()
+        take_away(scene, kinds, shards, Path.unlink, lambda: cluster.rebuilds() > rebuilds)
         scene.expect("the derived data is made again", lambda: cluster.rebuilds() > rebuilds)
         if scene.rng.random() < 0.5:
             scene.holder("distributor").signal(signal.SIGKILL, "distributor")
@@ -40,10 +40,10 @@ def record_away(scene):
     scene.expect_copies()
     aside.mkdir()
     with scene.fault(cluster.nodes):
-        with all_stopped(scene):
-            files = blobs(scene, [RECORD], [scene.rng.randrange(cluster.shards)])
-            for file in files:
-                shutil.move(file, aside / file.name)
+        shard = scene.rng.randrange(cluster.shards)
+        files = take_away(
+            scene, [RECORD], [shard], lambda file: shutil.move(file, aside / file.name), lambda: _lists_record(scene)
+        )
         expect_record_lost(scene)
         time.sleep(scene.rng.uniform(0, 10))
     with all_stopped(scene):
@@ -56,23 +56,49 @@ def record_away(scene):
 
 
 def expect_record_lost(scene):
-    def listed():
-        now = lost(scene)
-        return now["needs_salvage"] and any(ledger["kind"] == "record" for ledger in now["ledgers"])
-
-    scene.expect("the status lists the lost record", listed, "status")
+    scene.expect("the status lists the lost record", lambda: _lists_record(scene), "status")
     scene.expect(
         "the status has no full margin", lambda: not scene.cluster.has_all_copies(scene.cluster.nodes), "status"
     )
+
+
+def _lists_record(scene):
+    now = lost(scene)
+    return now["needs_salvage"] and any(ledger["kind"] == "record" for ledger in now["ledgers"])
 
 
 def lost(scene):
     return scene.read("/v1/salvage")["lost"]
 
 
+def take_away(scene, kinds, shards, remove, noticed):
+    """Removes every copy of those blobs while the nodes are stopped, and returns the files.
+
+    A bookie replays its journal when it starts, which brings back the small blobs of the last seconds. If one is the
+    merge of all the others, nothing is lost. So if some came back and epochs go on, this strikes again.
+    """
+    removed, readers = [], scene.workload.readers
+    for _ in range(MAX_REMOVALS):
+        with all_stopped(scene):
+            files = blobs(scene, kinds, shards)
+            for file in files:
+                remove(file)
+        removed += files
+        # One epoch may have been published that no client has seen yet.
+        later = readers.newest + 3
+        scene.expect("every bookie is up", lambda: all(node.ports_of("bookie") for node in scene.cluster.nodes))
+        if not (back := sorted({file.name for file in files if file.exists()})):
+            break
+        scene.expect("the loss is noticed, or epochs go on", lambda later=later: noticed() or readers.newest >= later)
+        if noticed():
+            break
+        scene.say(f"nothing was lost: the journals brought back {back}")
+    return removed
+
+
 @contextlib.contextmanager
 def all_stopped(scene):
-    """In good order, so that no journal brings a file back; and without the copies that nodes have fetched."""
+    """In good order, and without the copies that nodes have fetched."""
     nodes = scene.cluster.nodes
     for node in nodes:
         node.signal(signal.SIGTERM, "supervisor")

@@ -7,6 +7,9 @@ import time
 from .moments import MOMENTS, await_moment
 from .outages import kill_role, pause_role
 
+LONG_PAUSE = 38
+"""Seconds. A pause of all masters for this long once left the next one in recovery for good."""
+
 
 def master_and_distributor(scene, harm):
     """Epochs need no master until the next driver asks for executors, so only this shows that another takes over."""
@@ -27,7 +30,7 @@ def kill_every(scene, role):
         scene.outlast()
 
 
-def pause_every_master(scene):
+def pause_every_master(scene, seconds=(15, 30)):
     """An executor dies meanwhile, and nobody can replace it until they wake."""
     scene.holder("master")
     masters = [node for node in scene.cluster.nodes if "master" in node.roles()]
@@ -36,7 +39,21 @@ def pause_every_master(scene):
         for node in masters:
             harms.enter_context(pause_role(scene, node, "master"))
         with scene.fault([]):
-            time.sleep(scene.rng.uniform(15, 30))
+            time.sleep(scene.rng.uniform(*seconds))
+
+
+def pause_every_master_and_kill_distributor(scene):
+    """The masters wake with lost sessions, and with an application whose driver is gone."""
+    scene.holder("master")
+    distributor = scene.holder("distributor")
+    with contextlib.ExitStack() as harms:
+        for node in [node for node in scene.cluster.nodes if "master" in node.roles()]:
+            harms.enter_context(pause_role(scene, node, "master"))
+        with scene.fault([]):
+            before = scene.rng.uniform(0, 30)
+            time.sleep(before)
+            distributor.signal(signal.SIGKILL, "distributor")
+            time.sleep(LONG_PAUSE - before)
 
 
 def paused_driver(scene):
