@@ -140,6 +140,7 @@ class Readers:
         query = {
             "name": mention["name"],
             **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
+            **rng.choice([{}, {}, {"similar": "true"}]),
         }
         path = "/v1/search?" + urlencode(query)
         notes = {"query": query, "id": mention["id"], "named": Version.of(mention)}

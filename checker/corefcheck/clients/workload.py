@@ -1,5 +1,6 @@
 """All clients together, from the first mention to the reading of the last snapshot."""
 
+import contextlib
 import random
 import threading
 import time
@@ -46,6 +47,7 @@ class Workload:
         self._patience = patience
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
+        self._silent = False
         self._exporting = threading.Lock()
         self._threads = []
         self._next_epoch = 0
@@ -68,15 +70,15 @@ class Workload:
         self._repeat("merges", 3, self.readers.follow_merges)
         self._repeat("trees", 2, lambda rng: compare_trees(self.api, rng.choice(self.urls)))
         self._repeat("streams", self._load.stream_every, self._stream)
-        self._repeat("exports", self._load.export_every, self._export)
+        self._repeat("exports", self._load.export_every, self.export)
 
     def add_node(self, url):
         self.urls.append(url)
         size = max(1, round(self._load.mentions * self._share * WRITE_EVERY))
-        self._repeat(f"write {url}", WRITE_EVERY, lambda rng: self.writers.step(rng, url, size), url)
+        self._repeat(f"write {url}", WRITE_EVERY, lambda rng: self._silent or self.writers.step(rng, url, size), url)
         if self._load.decisions:
             every = 1 / (self._load.decisions * self._share)
-            self._repeat(f"decide {url}", every, lambda rng: self._analysts.step(rng, url), url)
+            self._repeat(f"decide {url}", every, lambda rng: self._silent or self._analysts.step(rng, url), url)
             self._repeat(f"review {url}", every / 3, lambda rng: self._analysts.ask(rng, url), url)
 
         def ask(rng):
@@ -90,6 +92,15 @@ class Workload:
 
     def without_exports(self):
         return self._exporting
+
+    @contextlib.contextmanager
+    def without_writes(self):
+        """No mentions and no decisions are sent. The readers go on."""
+        self._silent = True
+        try:
+            yield
+        finally:
+            self._silent = False
 
     def read_changes_since(self, rng, epoch):
         """So that the ids are judged in each epoch after this one, and not only in those that chance picks."""
@@ -185,6 +196,6 @@ class Workload:
         # Streams of a large snapshot must not become most of the load.
         self._stopped.wait(min(30, 3 * (time.monotonic() - began)))
 
-    def _export(self, rng):
+    def export(self, rng):
         with self._exporting:
             export_and_verify(self.api, self.coref, rng.sample(self.urls, len(self.urls)), self.readers.newest)

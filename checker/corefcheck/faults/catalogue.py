@@ -8,6 +8,7 @@ from . import (
     combinations,
     endings,
     hard_input,
+    idle,
     limping,
     lost_ledgers,
     membership,
@@ -126,6 +127,10 @@ KINDS = {
     "strangers": Kind(security.strangers),
     "wide-filings": Kind(hard_input.wide_filings),
     "huge-entity": Kind(hard_input.huge_entity),
+    "idle-kill-distributor": Kind(partial(idle.while_idle, strike=idle.kill_distributor)),
+    "idle-depose-distributor": Kind(partial(idle.while_idle, strike=idle.depose_distributor)),
+    "idle-kill-node": Kind(partial(idle.while_idle, strike=idle.kill_any_node)),
+    "idle-interrupted": Kind(partial(idle.while_idle, strike=idle.interrupt)),
     "failing-mentions": Kind(hard_input.failing_mentions, "--failing-name"),
     "salvage-one-shard": Kind(partial(endings.salvage, whole_bookies=False)),
     "salvage-three-bookies": Kind(partial(endings.salvage, whole_bookies=True)),
@@ -135,7 +140,7 @@ OPENINGS = ["upgrade-under-kills", "lose-founder", "grow-from-three"]
 """They strike a cluster that has only just been founded."""
 ENDINGS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
 """They come after the clients have stopped, and the last snapshot was read."""
-HEAVY = ("overload", "wide-filings", "huge-entity")
+HEAVY = ("overload", "wide-filings", "huge-entity", "idle")
 """Kinds that begin so leave every stream long."""
 FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]

@@ -22,12 +22,12 @@ def wide_filings(scene):
     """A full backlog of companies with 4 KB of attributes each, which all give the e-mail address of one agent."""
     rng, cluster = scene.rng, scene.cluster
     agent = {"city": "Leeds", "email": "filings@agent.example"}
-    _resolve(scene, [_company(scene, "Acme Formations Ltd", {**agent, "identifier": "10234567"}) for _ in range(100)])
+    resolve(scene, [_company(scene, "Acme Formations Ltd", {**agent, "identifier": "10234567"}) for _ in range(100)])
     forms = [{**agent, **_lists(rng.sample(CODES, 40 * 32))} for _ in range(20)]
     count = min(MAX_WIDE_MENTIONS, cluster.shards * cluster.backlog)
     filings = [_company(scene, subject(4 * (10**6 + number))[1], rng.choice(forms)) for number in range(count)]
     with scene.fault([], what=f"{count} mentions"):
-        _resolve(scene, filings)
+        resolve(scene, filings)
 
 
 def huge_entity(scene):
@@ -43,7 +43,7 @@ def huge_entity(scene):
     with scene.fault([]):
         for _ in range(4):
             filings = [filing() for _ in range(HUGE_MENTIONS // 4)]
-            _resolve(scene, filings)
+            resolve(scene, filings)
             mention = "/v1/mentions/" + quote(filings[0]["id"], safe="")
             entity = "/v1/entities/" + scene.read(mention)["entity"]
             search = "/v1/search?" + urlencode({"name": name})
@@ -69,7 +69,7 @@ def failing_mentions(scene):
     scene.failing |= ids
     scene.record.add("failing", ids=sorted(ids), end=scene.record.now())
     with scene.fault([]):
-        _send(scene, scene.holder("node"), writers.batch_of(scene.rng, failing, reused=False))
+        send(scene, scene.holder("node"), writers.batch_of(scene.rng, failing, reused=False))
         scene.expect("the status says that epochs fail", lambda: scene.read("/v1/status/epochs")["epochs"]["failing"])
         if scene.rng.random() < 0.5:
             time.sleep(scene.rng.uniform(0, 20))
@@ -94,15 +94,17 @@ def _company(scene, name, attrs):
     return {"id": scene.workload.writers.new_id() + HUGE, "type": "company", "name": name, "attrs": attrs}
 
 
-def _resolve(scene, mentions):
+def resolve(scene, mentions, reused=True):
     """Sends them to all nodes at once, and waits for the epoch in which they are due."""
     writers, nodes = scene.workload.writers, scene.cluster.nodes
-    batches = [writers.batch_of(scene.rng, mentions[at : at + REQUEST]) for at in range(0, len(mentions), REQUEST)]
+    batches = [
+        writers.batch_of(scene.rng, mentions[at : at + REQUEST], reused) for at in range(0, len(mentions), REQUEST)
+    ]
     with ThreadPoolExecutor(len(nodes)) as pool:
-        list(pool.map(lambda node, batch: _send(scene, node, batch), itertools.cycle(nodes), batches))
+        list(pool.map(lambda node, batch: send(scene, node, batch), itertools.cycle(nodes), batches))
     due = scene.read("/v1/snapshots/latest")["epoch"] + 2
     scene.expect("they are resolved", lambda: scene.workload.readers.newest >= due)
 
 
-def _send(scene, node, batch):
+def send(scene, node, batch):
     scene.expect("they are acknowledged", lambda: scene.workload.writers.send(node.url, batch)["status"] == 200)
