@@ -124,14 +124,15 @@ Where it was wrong this time:
 ## A fourth reader: stock Spark, lost ledgers, upgrades
 
 The checker gained Spark's masters and workers as targets, combinations of faults, hard input, lost ledgers, and upgrades and restores under kills.
-[The results](../docs/faults.md). This reader wrote none of the product, but did read a few lines of it: to plant a failure, and to name the cause of bug 26.
+[The results](../docs/faults.md). This reader wrote none of the product, but did read a few lines of it: to plant a failure, and to name the cause of bug 25.
+The logs of the runs before `962b518` were lost with the machines that held them. What this section says of those runs is from notes, and cannot be checked again.
 
 - **A salvage and a restore break the promises on purpose.** Teaching every check to excuse them would have weakened all of them. So they come after the
   clients have stopped, and are judged by comparing exports. An upgrade needs no excuse: the clients go on through it.
 - **The new checks were run against `f378582`.** Old disks lost 438 and 1,074 acknowledged mentions there (seeds 1006 and 1118), and the huge entity ran a process out of memory
   and stopped the epochs (seed 1119). `wide-filings` passed there (seed 1120), so it does not show the bug that it was written for. Its
   120,000 mentions probably arrive over several epochs.
-- **The analysts found bug 26.** A test of reading a huge entity makes no decisions. The checker's clients do all things at once.
+- **The analysts found bug 25.** A test of reading a huge entity makes no decisions. The checker's clients do all things at once.
 
 Checks that were changed, and why:
 
@@ -143,6 +144,7 @@ Checks that were changed, and why:
 | the feed of changes | one entry for each entity | an entry with exactly 1,000 destinations may be continued |
 | statuses | no 422 | a 422 for the explanation of a wide mention |
 | search, and contradictions | in every epoch | not in unsettled epochs with a quarantine, after a failure was planted |
+| a lost ledger is noticed | after one removal of its files | the same, but it strikes again if a file came back and epochs go on |
 | a mention's digest | `"attrs": {}` differed from none | they are the same. Seed 1003 reported two such mentions as never sent |
 
 Where it was wrong:
@@ -151,3 +153,12 @@ Where it was wrong:
   old disk. The list has only those that are up. Only the run against `f378582` showed that.
 - **We expected a stranger to get shuffle blocks,** since Spark looks a stream up before it asks for the secret. With encryption off we sniffed live stream ids, and asked 730,000
   times for the next ones from another connection. None was served: Spark 4.3 binds a stream to its connection.
+- **We lost a whole check.** 25 runs at `27ee872` kept their logs only on rented machines, which went away just after one run had shown a violation and one a traceback.
+  We ran every kind again, and now copy each result off as its run ends. The traceback did not come back.
+- **A fault that lost nothing** (seed 1215). It deleted every copy of a shard's record, and waited for the status to say so. But a small blob is also in the bookies'
+  journals for some seconds, and they replay it when they start, even after a SIGTERM. Here it was, by its size, the merge of all the others, and epochs rightly went on.
+  Our first mending removed the files until none came back. That costs a restart for nothing in the usual case, where an older segment is lost anyway, and one pair of blobs came back twice.
+- **The idle search would never have run.** The writers do not pause for 30 s, and on the checker's mentions it gains too little to publish. The `idle-*` kinds first send
+  a skewed corpus, silence the writers, and fail if no epoch is published.
+
+Bug 26 needed no fault. It showed twice in 994 epochs, because the checker compares the entities of two epochs in a row. A fuzz test then found it in 21 of 35,000 changed entities.
