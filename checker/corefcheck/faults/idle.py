@@ -10,8 +10,8 @@ from . import hard_input
 from .moments import await_moment
 from .outages import kill_node, kill_role, pause_role
 
-MENTIONS = 50_000
-"""Of the skewed profile. On the checker's own mentions the idle search gains too little to publish."""
+MENTIONS = 30_000
+"""Of the mixed profile. On the checker's own mentions the idle search gains too little to publish."""
 HOLD = 15
 
 
@@ -49,7 +49,7 @@ def while_idle(scene, strike):
     def progress():
         return scene.read("/v1/status")["idle_search"]
 
-    hard_input.resolve(scene, _skewed(scene), reused=False)
+    hard_input.resolve(scene, _generated(scene), reused=False)
     before = progress()
     with workload.without_writes():
         scene.expect("the idle search begins", lambda: progress()["pass"] > before["pass"])
@@ -68,9 +68,9 @@ def while_idle(scene, strike):
         scene.record.probe("progress", quiet, "no epoch is published once the idle search has converged")
 
 
-def _skewed(scene):
+def _generated(scene):
     with tempfile.TemporaryDirectory(dir=scene.cluster.folder) as folder:
-        options = ["--profile", "skewed", "--mentions", MENTIONS, "--days", 0, "--seed", scene.rng.randrange(10**6)]
+        options = ["--profile", "mixed", "--mentions", MENTIONS, "--days", 0, "--seed", scene.rng.randrange(10**6)]
         sh(*scene.cluster.coref, "generate", *options, "--out", folder)
         lines = Path(folder, "base.ndjson").read_bytes().splitlines()
     return [{**json.loads(line), "id": scene.workload.writers.new_id()} for line in lines]
