@@ -13,6 +13,9 @@ import java.util.Map;
 
 /** Learns how steady each field is within an entity, and which fields come together. */
 final class FieldFit {
+  /** Imagined trials, at the rate that is assumed without data. */
+  private static final double IMAGINED = 10;
+
   /** A field that is found to be less steady than this counts for less. */
   private static final double STEADY = 0.5;
 
@@ -56,7 +59,7 @@ final class FieldFit {
   }
 
   private FieldWeights weights(String key, int number, Population population) {
-    double steady = (hits[number] + Fit.IMAGINED * STEADY) / (trials[number] + Fit.IMAGINED);
+    double steady = (hits[number] + IMAGINED * STEADY) / (trials[number] + IMAGINED);
     double[] given = new double[numbers.size() + 1];
     for (int other = 0; other < given.length; other++) {
       given[other] = -StrictMath.log((agreeing[number][other] + 0.01) / (pairs[number][other] + 2));

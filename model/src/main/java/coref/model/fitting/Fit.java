@@ -20,11 +20,6 @@ public final class Fit {
   /** The world is larger than a small corpus: this many more entities could have been in it. */
   static final int UNSEEN_ENTITIES = 100;
 
-  /**
-   * Every rate is smoothed by so many imagined trials, at the rate that is assumed without data.
-   */
-  static final double IMAGINED = 20;
-
   private final boolean person;
   private final long corpusSize;
   private final List<Observation> observations;

@@ -28,6 +28,8 @@ record Lookalikes(double strictness, double identifying) {
   /** At this share of conflicts between mentions of one name, identifiers count half. */
   private static final double UNSTEADY = 0.4;
 
+  private static final double IMAGINED = 20;
+
   /** How often something held, among pairs. */
   private static final class Rate {
     double pairs;
@@ -39,7 +41,7 @@ record Lookalikes(double strictness, double identifying) {
     }
 
     double value(double assumed) {
-      return (held + Fit.IMAGINED * assumed) / (pairs + Fit.IMAGINED);
+      return (held + IMAGINED * assumed) / (pairs + IMAGINED);
     }
   }
 

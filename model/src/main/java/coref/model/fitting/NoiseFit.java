@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Learns how often each trait is written in each wrong way. */
 final class NoiseFit {
+  /** Imagined mentions, with the rates that are assumed without data. */
+  private static final double IMAGINED = 50;
+
   private NoiseFit() {}
 
   /** By trait. */
@@ -55,7 +58,7 @@ final class NoiseFit {
       }
     }
     for (int r = 0; r < rates.length; r++) {
-      rates[r] = (seen[r] + Fit.IMAGINED * rates[r]) / (trials + Fit.IMAGINED);
+      rates[r] = (seen[r] + IMAGINED * rates[r]) / (trials + IMAGINED);
     }
     return costs.of(trait, rates, nameConflict);
   }

@@ -11,6 +11,9 @@ import java.util.List;
  * @param drawn the share of mentions that are in the uniform sample
  */
 record Population(double entities, double meanSize, double alone, double drawn) {
+  /** A few imagined mentions, half of them alone, steady the estimates for a tiny corpus. */
+  private static final int IMAGINED = 10;
+
   /** However many mentions seem to stand alone, the next round must be able to find otherwise. */
   private static final double LEAST_ODDS = 0.02;
 
@@ -28,9 +31,9 @@ record Population(double entities, double meanSize, double alone, double drawn) 
   }
 
   static Population of(List<List<Observation>> sample, long corpusSize) {
-    double mentions = Fit.IMAGINED;
-    double entities = Fit.IMAGINED * 0.75;
-    double alone = Fit.IMAGINED * 0.5;
+    double mentions = IMAGINED;
+    double entities = IMAGINED * 0.75;
+    double alone = IMAGINED * 0.5;
     double uniform = 0;
     for (List<Observation> entity : sample) {
       long size = entity.stream().filter(Observation::withClan).count();
