@@ -24,8 +24,6 @@ record Context(
     LISTING,
     /** It is only read, by new mentions that look for old entities to join. */
     ATTACHING,
-    /** The same as listing, after the new mentions have looked. */
-    ATTACHED,
     /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
     RESCORING
   }
@@ -45,11 +43,6 @@ record Context(
 
   boolean attaching() {
     return mode == Mode.ATTACHING;
-  }
-
-  /** Whether this is the first sampling of mentions that have probed the key index already. */
-  boolean hasProbed() {
-    return mode == Mode.ATTACHED && round == 0;
   }
 
   boolean rescoring() {

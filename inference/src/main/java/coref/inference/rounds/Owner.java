@@ -17,7 +17,6 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Model;
-import coref.model.factors.Keys;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -177,9 +176,7 @@ final class Owner {
     if (forebear != null) {
       unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
     } else {
-      // Its weak keys would lead to the namesakes that its mentions have just been offered to.
-      LongPredicate keys = context.hasProbed() ? key -> !Keys.isWeak(key) : ALL_KEYS;
-      unsettle(id, postings.update(old, sealed, keys, Curiosity.NONE));
+      unsettle(id, postings.update(old, sealed, ALL_KEYS, Curiosity.ALL));
     }
   }
 

@@ -67,7 +67,7 @@ final class Rounds {
       run(new Score(context));
     }
     run(new Route(context).then(revisions));
-    context = context.with(Context.Mode.ATTACHED);
+    context = context.with(Context.Mode.LISTING);
   }
 
   private void followEdges(StoppingRule rule) {
