@@ -62,6 +62,7 @@ and some throwaway prototypes from before this repository.
 - [Three copies in place of five](three-copies.md)
 - [Room: mentions first](room.md)
 - [Patches: write what changed in a row](patches.md)
+- [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies
 - [Searching by name without asking every shard](name-search.md)
 - [A search in one step](search-in-one-step.md)
 - [A lighter directory, and exact names first](a-lighter-directory.md)

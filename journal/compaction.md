@@ -1,7 +1,7 @@
 # Compaction: tiers, a slice at a time, inside the epoch
 
 The budget, the sizes of files and what retention keeps have changed since, with tables in families:
-see [disk](disk.md) and [patches](patches.md). The figures are those of the first design, but for the last section.
+see [disk](disk.md), [patches](patches.md) and [fewer bytes a day](fewer-bytes-a-day.md). The figures are those of the first design, but for the last section.
 
 **The problem.** Every epoch adds a file to every shard, from 300 KB when ingest is paced to over
 100 MB in a load. Without merging, reads slow down and overwritten entities fill the disk. But each byte

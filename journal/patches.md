@@ -1,5 +1,7 @@
 # Patches: write what changed in a row, not the row
 
+Tiers have since been widened, and a row may be in more pieces: see [fewer bytes a day](fewer-bytes-a-day.md).
+
 **The problem.** On real nodes a day wrote 3.2 KB for each new mention, to each of three copies, and the stage that does so took 40% of the day. A mention
 keeps about 0.45 KB. A profile of that stage (`perf record -a`, a one-core AMD EPYC VM, `fc80200`) showed no culprit: 28% idle, 15% making segments, 10% the rest of the executor, 12% the bookie, 9% the VM's
 network tunnel, and the remainder in the kernel and BookKeeper's client. All told a byte cost about 70 ns. So only fewer bytes would help.
