@@ -1,6 +1,7 @@
 package coref.store;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.inference.rows.Resolution;
 import coref.model.Model;
 import java.io.IOException;
 
@@ -11,23 +12,34 @@ import java.io.IOException;
  * @param pass how many passes over the corpus have begun
  * @param slice how many slices of the last one are done
  * @param slices how many it has
- * @param baseScore the score when it began
+ * @param mentions how many there were when it began
+ * @param model the version of the model then
  * @param passGain what it has added to the published score
  * @param gain the same for all passes
  * @param epochs how many epochs they have published
  */
 public record IdleProgress(
-    long pass, int slice, int slices, long baseScore, long passGain, long gain, long epochs) {
-  public static final IdleProgress NONE = new IdleProgress(0, 0, 0, 0, 0, 0, 0);
+    long pass,
+    int slice,
+    int slices,
+    long mentions,
+    String model,
+    long passGain,
+    long gain,
+    long epochs) {
+  public static final IdleProgress NONE = new IdleProgress(0, 0, 0, 0, null, 0, 0, 0);
 
-  /** A slice is published if it gains this share of its part of the score. */
-  private static final double MIN_GAIN_SHARE = 5e-5;
+  /**
+   * What a slice has to gain for each mention of its share. Not a share of the score, since one
+   * analyst's decision outweighs a million mentions there.
+   */
+  private static final double MIN_GAIN_PER_MENTION = 0.001 * Model.NAT;
 
   /** And at least this, which takes some fifty moves. */
   private static final long MIN_GAIN = 200L * Model.NAT;
 
-  /** Ingest, revisions and refits all change the score. By this share, they call for a pass. */
-  private static final double NOTABLE_CHANGE = 0.01;
+  /** Growth by this share calls for another pass. */
+  private static final double NOTABLE_GROWTH = 0.01;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -40,32 +52,35 @@ public record IdleProgress(
     return hasSlicesLeft() ? pass - 1 + (double) slice / slices : pass;
   }
 
-  /** Whether there is a slice to search, in a snapshot of this score. */
-  public boolean hasWork(long score) {
-    return hasSlicesLeft()
-        || passGain > 0
-        || Math.abs(score - baseScore) > NOTABLE_CHANGE * Math.abs(baseScore);
+  /** Whether there is a slice to search in this resolution. */
+  public boolean hasWork(Resolution now) {
+    return now.model() != null
+        && (hasSlicesLeft()
+            || passGain > 0
+            || now.mentions() > (1 + NOTABLE_GROWTH) * mentions
+            || !now.model().version().equals(model));
   }
 
   /** What the next slice has to gain to be worth a snapshot. */
   public long minGain() {
-    return Math.max(MIN_GAIN, (long) (MIN_GAIN_SHARE * baseScore / slices));
+    return Math.max(MIN_GAIN, (long) (MIN_GAIN_PER_MENTION * mentions / slices));
   }
 
-  public IdleProgress nextPass(int slices, long score) {
-    return new IdleProgress(pass + 1, 0, slices, score, 0, gain, epochs);
+  public IdleProgress nextPass(int slices, Resolution now) {
+    return new IdleProgress(
+        pass + 1, 0, slices, now.mentions(), now.model().version(), 0, gain, epochs);
   }
 
   /** After a slice that published this gain, or nothing if it is 0. */
   public IdleProgress nextSlice(long gained) {
     long published = epochs + Long.signum(gained);
     return new IdleProgress(
-        pass, slice + 1, slices, baseScore, passGain + gained, gain + gained, published);
+        pass, slice + 1, slices, mentions, model, passGain + gained, gain + gained, published);
   }
 
   /** The same place in the pass, with slices of half the size. */
   public IdleProgress halved() {
-    return new IdleProgress(pass, 2 * slice, 2 * slices, baseScore, passGain, gain, epochs);
+    return new IdleProgress(pass, 2 * slice, 2 * slices, mentions, model, passGain, gain, epochs);
   }
 
   public byte[] toBytes() throws IOException {

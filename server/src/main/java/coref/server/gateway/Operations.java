@@ -120,7 +120,7 @@ final class Operations {
           json.writeObjectField("epochs", health);
           json.writeObjectField("lost", lost);
           json.writeObjectFieldStart("idle_search");
-          json.writeBooleanField("converged", !idle.hasWork(snapshot.resolution().score()));
+          json.writeBooleanField("converged", !idle.hasWork(snapshot.resolution()));
           json.writeNumberField("pass", idle.pass());
           json.writeNumberField("slices_done", idle.slice());
           json.writeNumberField("slices", idle.slices());

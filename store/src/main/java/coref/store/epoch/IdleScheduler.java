@@ -84,19 +84,16 @@ final class IdleScheduler {
    */
   boolean advance(Manifest base, Cut cut, Urgency urgency, Publisher publisher)
       throws IOException, DeposedException, InterruptedException {
-    if (delay == null
-        || System.nanoTime() - notBefore < 0
-        || base.resolution().model() == null
-        || !base.resolution().settled()) {
+    if (delay == null || System.nanoTime() - notBefore < 0 || !base.resolution().settled()) {
       return false;
     }
     progress = progress == null ? pointer.idleProgress() : progress;
     long score = base.resolution().score();
-    if (!progress.hasWork(score)) {
+    if (!progress.hasWork(base.resolution())) {
       return false;
     }
     if (!progress.hasSlicesLeft()) {
-      record(progress.nextPass(slicesFor(base), score));
+      record(progress.nextPass(slicesFor(base), base.resolution()));
     }
     try {
       Optional<Manifest> next = builder.buildIdle(base, cut, progress, sliceBytes, urgency);

@@ -2,11 +2,13 @@ package coref.store.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Settings;
 import coref.inference.sampler.Tactics;
 import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
+import coref.model.Decision;
 import coref.model.Mention;
 import coref.store.Batch;
 import coref.store.EpochPointer;
@@ -107,6 +109,19 @@ final class IdleSchedulerTest {
   }
 
   @Test
+  void theWeightOfDecisionsDoesNotMakeItsGainsLookSmall() throws Exception {
+    appendPeople(0, 600);
+    for (int person = 0; person < 100; person++) {
+      Decision same = new Decision(Decision.Kind.SAME, person + "/0", person + "/1");
+      Ruling ruling = new Ruling(same, false, new Ruling.Signature(person + 1, 0, "", ""));
+      local.storage.log().appender().append(Batch.of(ruling)).join();
+    }
+    start(Duration.ZERO);
+    assertThat(awaitConverged(1800).gain()).isPositive();
+    assertThat(pointer().latest().resolution().decisions()).isEqualTo(100);
+  }
+
+  @Test
   void aSliceThatFailsIsNoFailedEpoch() throws Exception {
     onScan =
         stage -> {
@@ -168,7 +183,7 @@ final class IdleSchedulerTest {
         () -> {
           Manifest latest = pointer().latest();
           return latest.resolution().mentions() == mentions
-              && !pointer().idleProgress().hasWork(latest.resolution().score());
+              && !pointer().idleProgress().hasWork(latest.resolution());
         });
     return pointer().idleProgress();
   }
