@@ -21,11 +21,6 @@ import java.util.function.LongSupplier;
  * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one. It is
  * forgiven if its own answer follows soon: a busy core stalls often, but not for long. Hedges are
  * rationed, since in an overload every read is late, and asking twice would double the load.
- *
- * <p>A message costs more than the reads in it. So reads that begin together go first to as few
- * nodes as will do: this one, then the one that holds the most of the rest for its {@linkplain
- * Delays delay}, and so on. Reads are gathered for as long as an answer usually takes: not at all
- * where that is quick, and long enough to share messages where cores are full.
  */
 public final class HedgedReads {
   /**
@@ -38,8 +33,6 @@ public final class HedgedReads {
 
     public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
-
-  private static final Duration LONGEST_PAUSE = Duration.ofMillis(20);
 
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
   private static final int FORGIVING_PART = 25;
@@ -68,10 +61,7 @@ public final class HedgedReads {
   private final String self;
   private final Duration suspicion;
   private final LongSupplier clock;
-  private final Gatherer<Race> beginning;
   private final Map<String, Long> lostAt = new HashMap<>();
-
-  private final Delays delays = new Delays();
 
   /** In reads. */
   private int credit = HEDGES_SAVED * READS_PER_HEDGE;
@@ -80,57 +70,15 @@ public final class HedgedReads {
   public HedgedReads(EventLoop loop, String self, Duration suspicion, LongSupplier nanoClock) {
     this.clock = nanoClock;
     this.self = self;
-    this.beginning = new Gatherer<>(loop, clock, this::pause, this::begin);
     this.loop = loop;
     this.suspicion = suspicion;
   }
 
-  /** Asks the nodes that hold a shard. Where nothing else decides, they are asked in this order. */
+  /** Asks the nodes that hold a shard. This node goes first, and then the others in this order. */
   public CompletableFuture<byte[]> read(List<String> nodes, Patience patience, Attempt attempt) {
     Race race = new Race(new ArrayList<>(nodes), patience, attempt);
-    beginning.add(race);
+    loop.soonest(race::start);
     return race.result;
-  }
-
-  private long pause() {
-    return Math.min(delays.usual(clock.getAsLong()), LONGEST_PAUSE.toNanos());
-  }
-
-  private void begin(List<Race> races) {
-    long now = clock.getAsLong();
-    lostAt.values().removeIf(lost -> now - lost >= suspicion.toNanos());
-
-    credit = Math.min(credit + races.size(), HEDGES_SAVED * READS_PER_HEDGE);
-
-    List<Race> waiting = new ArrayList<>(races);
-    for (String node = self; node != null; node = mostUseful(waiting, now)) {
-      String first = node;
-      if (!lostAt.containsKey(first)) {
-        waiting.removeIf(race -> race.startAt(first));
-      }
-    }
-    waiting.forEach(Race::start);
-  }
-
-  /**
-   * The node that could answer the most of these reads for its cost, or null if only suspects
-   * could.
-   */
-  private String mostUseful(List<Race> races, long now) {
-    Map<String, Integer> uses = new HashMap<>();
-    String best = null;
-    double most = 0;
-    for (Race race : races) {
-      for (String node : race.nodes) {
-        int count = lostAt.containsKey(node) ? 0 : uses.merge(node, 1, Integer::sum);
-        double use = count / delays.cost(node, now);
-        if (use > most) {
-          best = node;
-          most = use;
-        }
-      }
-    }
-    return best;
   }
 
   /** One read. Used on the event loop only. */
@@ -151,18 +99,12 @@ public final class HedgedReads {
       this.attempt = attempt;
     }
 
-    /** Starts with this node, if it holds the shard. */
-    boolean startAt(String node) {
-      if (!nodes.remove(node)) {
-        return false;
-      }
-      nodes.add(0, node);
-      start();
-      return true;
-    }
-
     void start() {
-      nodes.sort(Comparator.comparing(lostAt::containsKey));
+      lostAt.values().removeIf(lost -> began - lost >= suspicion.toNanos());
+      credit = Math.min(credit + 1, HEDGES_SAVED * READS_PER_HEDGE);
+      nodes.sort(
+          Comparator.<String, Boolean>comparing(lostAt::containsKey)
+              .thenComparing(node -> !node.equals(self)));
       if (nodes.isEmpty()) {
         giveUp("no node holds it yet");
       } else {
@@ -172,7 +114,6 @@ public final class HedgedReads {
 
     private void askNext() {
       int index = asked++;
-      long sent = clock.getAsLong();
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
@@ -181,8 +122,7 @@ public final class HedgedReads {
       var unused =
           completedFuture(nodes.get(index))
               .thenCompose(attempt::at)
-              .whenCompleteAsync(
-                  (reply, failure) -> ended(index, sent, reply, failure), loop::soonest);
+              .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
     }
 
     private void hedge() {
@@ -195,10 +135,7 @@ public final class HedgedReads {
       }
     }
 
-    private void ended(int index, long sent, byte[] reply, Throwable failure) {
-      if (failure == null && !patience.equals(Patience.BULK)) {
-        delays.answered(nodes.get(index), sent, clock.getAsLong());
-      }
+    private void ended(int index, byte[] reply, Throwable failure) {
       if (result.isDone()) {
         if (failure == null && clock.getAsLong() - began < suspicion.toNanos() / FORGIVING_PART) {
           lostAt.remove(nodes.get(index));

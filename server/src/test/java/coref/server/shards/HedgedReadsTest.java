@@ -43,7 +43,6 @@ class HedgedReadsTest {
 
   private CompletableFuture<byte[]> ask(String node) {
     asked.add(node);
-    nanos.addAndGet(node.equals("slow") ? Duration.ofMillis(30).toNanos() : 0);
     return switch (node) {
       case "paused" -> new CompletableFuture<>();
       case "stalled" -> stalled;
@@ -73,13 +72,12 @@ class HedgedReadsTest {
   }
 
   @Test
-  void readsThatBeginTogetherGoToThisNodeAndThenToFewOthers() throws Exception {
-    readTogether(new Patience(NEVER, NEVER), "a b", "c b", "d b", "b self", "e f", "g f");
-    assertThat(asked).containsExactlyInAnyOrder("b", "b", "b", "self", "f", "f");
+  void thisNodesOwnCopyGoesFirst() throws Exception {
+    assertThat(read(new Patience(NEVER, NEVER), "a", "self")).isEqualTo("self");
   }
 
   @Test
-  void aNodeThatLostIsNotChosenForHoldingMuch() throws Exception {
+  void aNodeThatLostIsAskedLastForItsOtherShardsToo() throws Exception {
     read(new Patience(SOON, NEVER), "paused", "a");
     asked.clear();
     readTogether(new Patience(NEVER, NEVER), "paused a", "paused b", "paused c");
@@ -88,21 +86,16 @@ class HedgedReadsTest {
 
   @Test
   void eachOfAPausedNodesReadsGoesToItsOwnOtherCopy() throws Exception {
-    readTogether(new Patience(SOON, NEVER), "a paused", "b paused");
+    readTogether(new Patience(SOON, NEVER), "paused a", "paused b");
     assertThat(asked).containsExactly("paused", "paused", "a", "b");
   }
 
   @Test
-  void aSlowCopyIsSparedForAWhile() throws Exception {
-    Patience patience = new Patience(NEVER, NEVER);
-    assertThat(read(patience, "slow", "b")).isEqualTo("slow");
-    readTogether(patience, "slow b", "slow c");
-    assertThat(asked).containsExactly("slow", "b", "c");
-
-    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
-    asked.clear();
-    readTogether(patience, "slow b", "slow c");
-    assertThat(asked).containsExactly("slow", "slow");
+  void aSuspicionEnds() throws Exception {
+    assertThat(read(new Patience(SOON, NEVER), "stalled", "b")).isEqualTo("b");
+    nanos.addAndGet(NEVER.toNanos());
+    stalled.complete("stalled".getBytes(UTF_8));
+    assertThat(read(new Patience(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
   }
 
   @Test
