@@ -81,6 +81,7 @@ and some throwaway prototypes from before this repository.
 **Epochs on many nodes**
 
 - [The service on a stock Spark, and what that costs](stock-spark.md)
+- [What a Spark stage costs, and light mail through the driver](cheaper-stages.md)
 - [The batch job on the user's Spark](batch-on-spark.md)
 - [Spark without a master](spark-without-a-master.md)
 - [The cost of a stage](the-cost-of-a-stage.md)
@@ -100,6 +101,7 @@ and some throwaway prototypes from before this repository.
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md)
 - [Queries and epochs on one core](sharing-a-core.md)
+- [The tuning for queries, at ten a second for each node](queries-at-the-real-rate.md)
 - [Refusing in time](refusing-in-time.md)
 - [Memory for the shards](memory-for-the-shards.md)
 

@@ -1,5 +1,7 @@
 # Queries and epochs on one core
 
+Gathering and the choice by delay have since [been removed](queries-at-the-real-rate.md).
+
 ## The problem
 
 On eight one-core nodes with 20 million mentions, a day ran at 1,154 mentions per core-second without queries, and at 210 with 2,000 a second.

@@ -8,7 +8,7 @@ and not a trade-off. We allowed a day to take 1.5 times as long. [docs/epochs-on
 
 ## What it costs
 
-**A day takes 1.9 times as long on 128 nodes, and 1.56 times on eight. Both miss the 1.5.** A paused node misses the aim of 20 s too.
+**A day takes 1.9 times as long on 128 nodes, which misses the 1.5, and 1.45 to 1.6 times on eight, which is at the limit.** A paused node misses the aim of 20 s too.
 
 The machines were VMs of one core and 4 GiB (AMD EPYC), whose network is a tunnel on the same core. There were four shards and 10 queries a second for each node, and one run of each.
 The bases are **small**, to fit the time that we had: 125,000 and 400,000 mentions a node, where the target is 3 million. Spark's cost is mostly fixed, so a larger day would show a smaller ratio; we did not measure one.
@@ -36,7 +36,27 @@ Day 2 is left out (40.5 and 89.0 s): on stock Spark it waited for an epoch of th
 We made a mistake in this run. The tiny days had 5,731 ids that the large days lack, so the service rightly held that many more mentions than the scripts expected. Each day was therefore timed until a snapshot held it,
 settled or not, and **the slow node's script ended as soon as it began**, on both engines.
 
-**8 nodes** (shortly before `914c86f`, so without the rule for slow nodes and two smaller savings; a base of 3.2 million, seed 141). The two clusters ran side by side on different machines. From about the third day, 54 more machines shared their network.
+**8 nodes** (`5a30c39`; the same machines in turn, alone on their network with one client; a base of 800,000, seed 151).
+
+    bench/ladder/client HOSTS --mentions 800000 --seed 151 --no-verify --queries 80 --day-mentions 400000 --days 2
+    bench/ladder/client ... --day-mentions 1000 --days 4
+    bench/ladder/client ... --day-mentions 402000 --days 4     # the second with `strike slow`, the fourth with `strike kill 12`
+
+| | shifts | stock Spark | ratio |
+| --- | --- | --- | --- |
+| the base, from cold | 61.7 | 94.3 | 1.53 |
+| a day of 400,000: days 2, 3 and 5 | 16.4, 16.4, 19.1 | 26.5, 23.8, 27.7 | **1.62**, 1.45, 1.45 |
+| 1,000 mentions, until settled | 2.9, 3.2, 2.4, 3.7 | 11.4, 12.6, 9.2, 13.0 | 3.8 |
+| a day with a node ten times slower; late against the mean day | 33.4; 16 | 53.1; 27 | 1.59 |
+| a day with a node killed; late | 28.6; 11 | 42.3; 16 | 1.48 |
+| queries' p99 in days 1 and 2, ms | 55 | 34 | |
+| queries' p99 in days 3 to 6, and those that failed | 182; 4 of 7,809 | 177; 5 of 11,764 | |
+| CPU of all roles for a mention of days 3 to 6, µs | 222 | 286 | 1.29 |
+
+Day 1 had a refit (31.1 and 49.0 s). Both days with a fault needed a second epoch to settle, on both engines; on stock Spark it was 9 to 10 s of the delay. The killed node was no voter. No answer was wrong.
+A slow node now makes a day twice as long, on either engine. With speculation alone it was 2.6 times, in the table below.
+
+**8 nodes, earlier** (shortly before `914c86f`, so without the rule for slow nodes and two smaller savings; a base of 3.2 million, seed 141). The two clusters ran side by side on different machines. From about the third day, 54 more machines shared their network.
 
 | | shifts | stock Spark |
 | --- | --- | --- |
@@ -45,10 +65,8 @@ settled or not, and **the slow node's script ended as soon as it began**, on bot
 | queries' p99 in the first two, ms | 64 | 52 |
 | a day with a node ten times slower | 51.1 | 154.7 |
 | a day with a node paused for 25 s; late against days 3 and 4 | 67.6; **28** | 104.6; **46** |
-| a tiny epoch | not measured | 10.7, in the table below |
-| a killed node | not measured | not measured |
 
-So **the present rule for slow nodes has not been timed** on real machines. What would win the time back is fewer tasks: fewer stages, or fewer shards for each core.
+**A slow node on 128 remains unmeasured.** What would win the time back is [fewer stages, and cheaper ones](cheaper-stages.md).
 
 ## The design, and what else we weighed
 
