@@ -1,5 +1,7 @@
 # What the search proposes, and who owns what
 
+[A later entry](idle-search.md#where-metropolis-hastings-beats-greedy-search) measures annealing again, on more sets.
+
 **The problem.** The paper proposes moves uniformly and places entities at random. The early trials
 said that both are hopeless at our size. We built them as baselines beside the design, to see what
 each part is worth with the real model.
