@@ -40,5 +40,9 @@ Now a row lists, for each mention or sealed sub-entity that has moved in this ep
 One rule replaces the special case. It costs about 17 bytes for each published mention that moves, until its row is next written, and no exchange.
 
 An epoch of several passes had the same hole, since each pass counted as an epoch and took the one before for published. They now share one number.
+The checker met that one too, 36 times in three epochs of two passes. With `serve` patched to take at most 6,000 mentions a pass, and `generate --profile skewed --mentions 150000 --seed 1401`
+sent in six pieces, 10 unchanged entities got another id before, and none after.
 
-**What is left.** A refit that switches to its new tables in the middle of such an epoch forgets the origins. The old id then leads to the new one.
+A refit's new tables do not know the origins, so only an epoch's last pass takes a step of it. The price: beside epochs of several passes, a refit takes one slice an epoch, and no longer one a pass.
+
+**What is left.** A corpus of under 10,000 mentions, or one that a single pass doubles, is refitted all at once, and that can fall between two passes. The old id then leads to the new one.

@@ -30,12 +30,11 @@ record Own(Context context) implements Stage {
   public void run(Shard shard, Mail mail, Tally tally) {
     Outcomes.apply(context, shard, mail);
     Owner owner = new Owner(context, shard, mail);
-    mail.byKey(
-        Channels.VISITS, Visit::read, (host, visits) -> sample(host, visits, shard, owner, tally));
+    mail.byKey(Channels.VISITS, Visit::read, (host, visits) -> sample(host, visits, owner, tally));
     owner.report(tally);
   }
 
-  private void sample(long host, List<Visit> visits, Shard shard, Owner owner, Tally tally) {
+  private void sample(long host, List<Visit> visits, Owner owner, Tally tally) {
     visits.sort(HOST_THEN_KEENEST);
     boolean hosted = visits.get(0).stays();
     if (hosted && visits.size() == 1 && visits.get(0).otherKeys().length == 0) {

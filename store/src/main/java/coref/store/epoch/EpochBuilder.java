@@ -9,6 +9,7 @@ import coref.inference.rounds.IdleSearch;
 import coref.inference.rounds.Models;
 import coref.inference.rounds.Recovery;
 import coref.inference.rounds.Recovery.Action;
+import coref.inference.rounds.RefitRoom;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.inference.rows.Resolution;
@@ -315,7 +316,9 @@ final class EpochBuilder {
 
     private Outcome resolve(Pipeline pipeline, Pass pass, Source taken, boolean refit) {
       ration = rations.draw(pipeline, built, mentions);
-      models.follow(built, ration.refit());
+      // A refit that switched tables between two passes would forget where mentions came from.
+      boolean waits = pass == Pass.EARLIER && ration.refit() == RefitRoom.ENOUGH;
+      models.follow(built, waits ? RefitRoom.NOT_YET : ration.refit());
       Resolution previous = built.resolution().stillAt(base.resolution());
       return site.host(
           () -> resolver.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.decisions.Ruling;
+import coref.inference.rounds.RefitRoom;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Lookup;
 import coref.inference.rows.Tables;
@@ -99,6 +100,25 @@ final class EpochBuilderTest {
 
     assertThat(passes).isEqualTo(2);
     assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
+  @Test
+  void onlyTheLastPassTakesAStepOfARefit() throws IOException {
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    List<RefitRoom> rooms = new ArrayList<>();
+    builder =
+        new EpochBuilder(
+            local.site,
+            local.workers,
+            search,
+            models ->
+                (workers, epoch, pass, previous, source, refit) -> {
+                  rooms.add(models.roomForRefit());
+                  return EpochBuilder.inference(models, search)
+                      .resolve(workers, epoch, pass, previous, source, refit);
+                });
+    build(80, i -> company("m" + i, i, 0));
+    assertThat(rooms).containsExactly(RefitRoom.NOT_YET, RefitRoom.ENOUGH);
   }
 
   private static Mention company(String id, int number, long revision) {
