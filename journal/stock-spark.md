@@ -53,7 +53,7 @@ settled or not, and **the slow node's script ended as soon as it began**, on bot
 | queries' p99 in days 3 to 6, and those that failed | 182; 4 of 7,809 | 177; 5 of 11,764 | |
 | CPU of all roles for a mention of days 3 to 6, µs | 222 | 286 | 1.29 |
 
-Day 1 had a refit (31.1 and 49.0 s). Both days with a fault needed a second epoch to settle, on both engines; on stock Spark it was 9 to 10 s of the delay. The killed node was no voter. No answer was wrong.
+Day 1 is left out (31.1 and 49.0 s): it took two epochs, on JVMs that were still cold. Both days with a fault needed a second epoch to settle, on both engines; on stock Spark it was 9 to 10 s of the delay. The killed node was no voter. No answer was wrong.
 A slow node now makes a day twice as long, on either engine. With speculation alone it was 2.6 times, in the table below.
 
 **8 nodes, earlier** (shortly before `914c86f`, so without the rule for slow nodes and two smaller savings; a base of 3.2 million, seed 141). The two clusters ran side by side on different machines. From about the third day, 54 more machines shared their network.
