@@ -23,7 +23,7 @@ public final class Model {
   private static final int MAGIC = 0x4c444d43;
 
   /** Raise it whenever the bytes, the features or the factors change. */
-  private static final int FORMAT = 27;
+  private static final int FORMAT = 28;
 
   /** More rounds change little, and let relatives pass for noise. */
   private static final int ROUNDS = 4;

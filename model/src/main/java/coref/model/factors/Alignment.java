@@ -8,7 +8,7 @@ import coref.model.features.Words;
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class Alignment {
   /** The doubt that one difference leaves: a slip, or words that are left out. */
-  static final int SLIP = Value.units(2);
+  private static final int SLIP = Value.units(2);
 
   /** What one letter tells. Two words that differ prove no more than their common letters. */
   private static final int LETTER = Value.units(2);

@@ -4,6 +4,9 @@ import coref.model.features.Typos;
 
 /** Compares dates and identifiers. */
 final class Codes {
+  /** A code is one slip away from some forty others, any of which a stranger may have. */
+  private static final int SLIP = Value.units(3.5);
+
   private Codes() {}
 
   static int compareDates(Wording value, Wording leader) {
@@ -54,7 +57,6 @@ final class Codes {
       return Link.CONFLICT;
     }
     return Link.of(
-        slips == 1 ? Relation.TYPO : Relation.TYPOS,
-        Math.max(0, evidence - slips * Alignment.SLIP));
+        slips == 1 ? Relation.TYPO : Relation.TYPOS, Math.max(0, evidence - slips * SLIP));
   }
 }
