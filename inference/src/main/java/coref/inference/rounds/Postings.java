@@ -4,7 +4,6 @@ import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.factors.Keys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -34,7 +33,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
     private static final News[] ALL = values();
   }
 
-  /** By which of its rare keys, weak ones apart, an entity looks for candidates. */
+  /** By which of its rare keys an entity looks for candidates. */
   enum Curiosity {
     NONE,
     NEW,
@@ -101,8 +100,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
               ? 0
               : probes(
                   insists.test(key),
-                  !Keys.isWeak(key)
-                      && (curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW)));
+                  curiosity == Curiosity.ALL || (order > 0 && curiosity == Curiosity.NEW));
       if (order != 0 || probes != 0 || reranked) {
         post(key, order < 0 ? News.REMOVES : order > 0 ? News.ADDS : News.HOLDS, probes, rank);
       }

@@ -105,8 +105,7 @@ public final class Documents {
       return keys;
     }
     long[] more = Arrays.copyOf(keys, keys.length + 1);
-    more[keys.length] =
-        Keys.strong(Hashes.of(~(entries[0] >>> NAME_BITS), Words.sound(name.wording().last())));
+    more[keys.length] = Hashes.of(~(entries[0] >>> NAME_BITS), Words.sound(name.wording().last()));
     return more;
   }
 

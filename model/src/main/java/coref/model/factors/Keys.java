@@ -47,9 +47,6 @@ public record Keys(
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
 
-  /** Low enough not to bear on a key's shard, and high enough to be kept in the key index. */
-  private static final long WEAK = 1L << 30;
-
   enum Kind {
     NAME,
     WORD,
@@ -63,20 +60,8 @@ public record Keys(
     private static final long KINDS = 17;
 
     long key(long first, long second, Weights weights) {
-      return strong(Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second));
+      return Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second);
     }
-  }
-
-  /**
-   * Whether sharing the key tells little even if few hold it, as namesakes in one city do. Under
-   * one in a hundred pairs that share only one such key would gain by joining.
-   */
-  public static boolean isWeak(long key) {
-    return (key & WEAK) != 0;
-  }
-
-  static long strong(long hash) {
-    return hash & ~WEAK;
   }
 
   /** Alike for the usual ways to write one name. */
@@ -159,7 +144,7 @@ public record Keys(
     }
     if (tokens.length > 0 && Token.crowding(tokens[0]) != Crowding.RARE) {
       // It may be rarer than the model can tell, and then finds the entity under any name.
-      keys.add(Kind.VALUE.key(tokens[0], 0, weights) | WEAK);
+      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
     }
     if (named.fullKey != 0 && named.namesakes > Crowding.FEW) {
       keys.add(named.fullKey);
@@ -177,9 +162,7 @@ public record Keys(
   }
 
   private long valueKey(int token, NameKeys named) {
-    Crowding crowding = Token.crowding(token);
-    long key = Kind.VALUE.key(token, enoughOf(named, crowding), weights);
-    return crowding == Crowding.COMMON ? key | WEAK : key;
+    return Kind.VALUE.key(token, enoughOf(named, Token.crowding(token)), weights);
   }
 
   /** As little of the name as leaves few strangers who share it, and such a value too. */
@@ -212,10 +195,10 @@ public record Keys(
     for (long key : named.rareWordKeys) {
       keys.addIfRoom(key);
     }
-    keys.addIfRoom(named.beginningKey | WEAK);
+    keys.addIfRoom(named.beginningKey);
     for (int token : tokens) {
       if (Token.crowding(token) != Crowding.RARE) {
-        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights) | WEAK);
+        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights));
       }
     }
     if (named.clanHolders <= TOO_MANY_TO_TRY) {
