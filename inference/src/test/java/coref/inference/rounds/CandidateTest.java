@@ -19,6 +19,16 @@ final class CandidateTest {
   }
 
   @Test
+  void moreNamesakesAreTriedWhenNoneStandsOut() {
+    long[] namesakes = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+    List<Pair> pairs = new ArrayList<>(List.of(new Pair(0, 11, namesakes)));
+    assertThat(Candidate.best(pairs)).hasSize(10);
+    pairs.add(new Pair(1, 2, new long[] {7}));
+    pairs.add(new Pair(2, 2, new long[] {7}));
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).hasSize(5).startsWith(7L);
+  }
+
+  @Test
   void oneRareKeyIsEnoughBesideACandidateThatSharesMany() {
     List<Pair> pairs = new ArrayList<>();
     for (long key = 0; key < 8; key++) {

@@ -1,0 +1,61 @@
+package coref.model;
+
+import static coref.model.Register.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** In a vast corpus a name's own key leads nowhere, so two mentions must share a narrower one. */
+final class CrowdedKeysTest {
+  private static final Model MODEL = vast();
+  private static final String[] HOME = {"address", "12 Fenwick Road", "postcode", "P777001"};
+
+  private static Model vast() {
+    Sample sample = Register.sample(new Register(1).households(150));
+    sample.extrapolate(1_000_000);
+    return Model.fit(sample, Register::partition);
+  }
+
+  @Test
+  void aLightValueFindsTheEntityBesideManyHeavierOnes() {
+    List<String> attrs = new ArrayList<>(List.of("city", "City3"));
+    attrs.addAll(List.of(HOME));
+    attrs.addAll(List.of("phone", "5550123", "email", "j@x.example", "org", "Quill Marsh Ltd"));
+    Mention rich = person("John Okafor", attrs.toArray(String[]::new));
+    Set<Long> narrow = shared(rich, person("John Okafor", "city", "City3"));
+    narrow.removeAll(keys(person("John Okafor", "city", "City4")));
+    assertThat(narrow).isNotEmpty();
+  }
+
+  @Test
+  void aHomeFindsTheEntityUnderAMistypedOrASecondFamilyName() {
+    for (String name : List.of("John Okanor", "John Okafor Delgado")) {
+      Set<Long> narrow = shared(person("John Okafor", HOME), person(name, HOME));
+      narrow.removeAll(keys(person("Mary Tate", HOME)));
+      narrow.removeAll(keys(person("John Okafor", "address", "3 Alder Road", "postcode", "P123")));
+      assertThat(narrow).as(name).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aMiddleNameDividesTheNamesakes() {
+    Set<Long> narrow = shared(person("John Paul Okafor"), person("John P. Okafor"));
+    narrow.removeAll(keys(person("John David Okafor")));
+    assertThat(narrow).isNotEmpty();
+  }
+
+  private static Set<Long> shared(Mention one, Mention other) {
+    Set<Long> keys = keys(one);
+    keys.retainAll(keys(other));
+    return keys;
+  }
+
+  private static Set<Long> keys(Mention mention) {
+    return Arrays.stream(MODEL.summarize(mention).keys()).boxed().collect(Collectors.toSet());
+  }
+}
