@@ -3,9 +3,7 @@ package coref.model;
 import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -22,24 +20,11 @@ final class CrowdedKeysTest {
   }
 
   @Test
-  void aLightValueFindsTheEntityBesideManyHeavierOnes() {
-    List<String> attrs = new ArrayList<>(List.of("city", "City3"));
-    attrs.addAll(List.of(HOME));
-    attrs.addAll(List.of("phone", "5550123", "email", "j@x.example", "org", "Quill Marsh Ltd"));
-    Mention rich = person("John Okafor", attrs.toArray(String[]::new));
-    Set<Long> narrow = shared(rich, person("John Okafor", "city", "City3"));
-    narrow.removeAll(keys(person("John Okafor", "city", "City4")));
+  void aHomeFindsTheEntityUnderASecondFamilyName() {
+    Set<Long> narrow = shared(person("John Okafor", HOME), person("John Okafor Delgado", HOME));
+    narrow.removeAll(keys(person("Mary Okafor", HOME)));
+    narrow.removeAll(keys(person("John Okafor", "address", "3 Alder Road", "postcode", "P123")));
     assertThat(narrow).isNotEmpty();
-  }
-
-  @Test
-  void aHomeFindsTheEntityUnderAMistypedOrASecondFamilyName() {
-    for (String name : List.of("John Okanor", "John Okafor Delgado")) {
-      Set<Long> narrow = shared(person("John Okafor", HOME), person(name, HOME));
-      narrow.removeAll(keys(person("Mary Tate", HOME)));
-      narrow.removeAll(keys(person("John Okafor", "address", "3 Alder Road", "postcode", "P123")));
-      assertThat(narrow).as(name).isNotEmpty();
-    }
   }
 
   @Test

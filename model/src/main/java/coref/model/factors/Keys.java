@@ -29,6 +29,9 @@ public record Keys(
   /** Where the name alone may not lead to the entity, any value that they share has to. */
   private static final int TOKENS_AMONG_NAMESAKES = 10;
 
+  /** Light values that are common are mostly noise, so only these heaviest may all be common. */
+  private static final int ANY_TOKENS = 6;
+
   /** Of the heaviest values, so many are also paired with each other if the name is hot. */
   private static final int PAIRED_TOKENS = 3;
 
@@ -137,9 +140,9 @@ public record Keys(
     boolean ambiguous = crowded && named.namesakes > MAYBE_ONE_MORE;
     int[] tokens = circumstances.heaviest(ambiguous ? TOKENS_AMONG_NAMESAKES : TOKENS);
     int commons = 0;
-    for (int token : tokens) {
-      if (Token.crowding(token) != Crowding.COMMON || commons++ < TOKENS) {
-        keys.add(valueKey(token, named));
+    for (int t = 0; t < tokens.length; t++) {
+      if (Token.crowding(tokens[t]) != Crowding.COMMON || commons++ < TOKENS || t < ANY_TOKENS) {
+        keys.add(valueKey(tokens[t], named));
       }
     }
     if (tokens.length > 0 && Token.crowding(tokens[0]) != Crowding.RARE) {
