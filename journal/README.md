@@ -21,6 +21,7 @@ and some throwaway prototypes from before this repository.
 - [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md)
+- [Keys that survive crowding](keys-that-survive-crowding.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
 - [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)
 - [Counting words over the whole corpus](counting-the-whole-corpus.md)

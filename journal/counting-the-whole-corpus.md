@@ -35,7 +35,7 @@ A count-min sketch in the model would have needed no exchange. But a thousand sh
 | 4 million, mixed | .9657 / .9293 / .9472 | .9666 / .9310 / .9485 |
 | one clan in 200 of 100 million, mixed | .9669 / .9238 / .9449 | .9642 / .9318 / .9477 |
 
-The cut is `bench/vast/run X 100000000 200 mixed`, which leaves both models in X. The others are `coref generate --mentions 4000000 --seed 11` and `coref resolve`, with `Sample.THIN` raised for the first column.
+The cut is `bench/vast/run X 100000000 200 mixed` (at `962b518`), which leaves both models in X. The others are `coref generate --mentions 4000000 --seed 11` and `coref resolve`, with `Sample.THIN` raised for the first column.
 One run each, on a shared, busy 32-core VM. The model of the cut grew from 0.4 to 3.6 MB, and `resolve` of 4 million took 5 to 6% more CPU.
 Pairwise F1 rose by .001 at 4 million, and from .881 to .890 on the cut. The worst false merge of the ordinary corpus grew from 204 misplaced mentions to 358; the other two shrank a little.
 

@@ -1,5 +1,7 @@
 # Recall in a vast corpus
 
+*`bench/vast/run` has since been replaced; the commands here are those of `962b518`. [What this entry missed](keys-that-survive-crowding.md).*
+
 **The problem.** The model is fitted on 55,000 mentions, however large the corpus. We feared for
 precision at a thousand times the size. On a cluster it held (.974 at 68 million), and recall fell
 instead, to .883 from .944 at a million.
