@@ -103,7 +103,7 @@ record Gather(Context context, Slice review) implements Stage {
     if (!remaining.isEmpty()) {
       start.add(Whole.of(remaining, owner.model()));
     }
-    List<Part> placed = Revision.placed(entity.id(), all, owner.model(), mail);
+    List<Part> placed = Revision.placed(entity, all, owner.model(), mail);
     placed.forEach(part -> start.add(Whole.of(part)));
     SuperEntity group = new SuperEntity(entity.id(), List.of(entity), start, true, Owner.ALL_KEYS);
     if (placed.stream().anyMatch(part -> part.summary().isBlank())) {

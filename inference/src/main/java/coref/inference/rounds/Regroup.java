@@ -57,18 +57,22 @@ record Regroup(Context context) implements Stage {
     Model model = owner.model();
     Map<Long, List<Revision>> withdrawals = new TreeMap<>();
     Map<Integer, List<Part>> groups = new TreeMap<>();
+    Map<Long, StoredEntity> stored = new TreeMap<>();
     for (Lifted mention : lifted) {
+      StoredEntity entity =
+          stored.computeIfAbsent(
+              mention.entity(), id -> context.entity(id, rows.remove(id), model));
       withdrawals.computeIfAbsent(mention.entity(), absent -> new ArrayList<>()).add(mention.out());
       groups
           .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
-          .addAll(Revision.placed(mention.entity(), List.of(mention.in()), model, mail));
+          .addAll(Revision.placed(entity, List.of(mention.in()), model, mail));
     }
     List<StoredEntity> before = new ArrayList<>();
     List<List<Part>> intact = new ArrayList<>(groups.values());
     List<List<Part>> inPieces = new ArrayList<>(groups.values());
     withdrawals.forEach(
         (id, revisions) -> {
-          StoredEntity entity = context.entity(id, rows.remove(id), model);
+          StoredEntity entity = stored.get(id);
           before.add(entity);
           owner.discount(entity);
           List<Part> remaining = Revision.remaining(entity, revisions, model, mail);

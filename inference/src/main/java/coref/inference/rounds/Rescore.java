@@ -27,7 +27,7 @@ record Rescore(Context context) implements Stage {
           tally.add(CREATED, stored == null ? 1 : 0);
           owner.discount(entity);
           List<Part> parts = Revision.remaining(entity, revisions, owner.model(), mail);
-          parts.addAll(Revision.placed(id, revisions, owner.model(), mail));
+          parts.addAll(Revision.placed(entity, revisions, owner.model(), mail));
           List<Whole> start = parts.isEmpty() ? List.of() : List.of(Whole.of(parts, owner.model()));
           owner.keep(new SuperEntity(id, List.of(entity), start, true, Owner.NO_KEYS));
         });

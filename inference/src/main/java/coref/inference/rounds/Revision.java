@@ -68,17 +68,29 @@ record Revision(boolean withdraws, long handle, long page, byte[] summary) {
   }
 
   /** The parts that are put in. Each single mention is assigned to the entity, on no page. */
-  static List<Part> placed(long entity, List<Revision> all, Model model, Mail mail) {
+  static List<Part> placed(StoredEntity stored, List<Revision> all, Model model, Mail mail) {
+    long entity = stored.id();
     List<Part> parts = new ArrayList<>();
     for (Revision revision : all) {
       if (revision.handle == Ids.NONE) {
         parts.addAll(new StoredEntity(entity, revision.summary, model, 0).parts());
       } else if (!revision.withdraws) {
-        parts.add(Part.mention(entity, revision.handle, revision.unpack(model), 0));
+        long fresh = freshIn(stored, revision.handle);
+        parts.add(Part.mention(entity, revision.handle, revision.unpack(model), fresh));
         Outcomes.assign(revision.handle, new Assignment(entity, Ids.NONE), mail);
       }
     }
     return parts;
+  }
+
+  /** A mention that no snapshot has shown must not take the id from one that a snapshot has. */
+  private static long freshIn(StoredEntity stored, long handle) {
+    for (Part part : stored.parts()) {
+      if (part.handle() == handle) {
+        return part.fresh();
+      }
+    }
+    return 0;
   }
 
   /** In one pass, since a giant that grew a little in each epoch has very many pages. */

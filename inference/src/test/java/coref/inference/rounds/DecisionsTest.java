@@ -95,6 +95,20 @@ final class DecisionsTest {
   }
 
   @Test
+  void aNewMentionThatIsRuledOutOfAnOldEntityDoesNotTakeItsId() {
+    List<Mention> old =
+        IntStream.range(0, 20).mapToObj(i -> new People(i).mention("old" + i, i, 0)).toList();
+    mentions.addAll(old);
+    Map<String, Long> before = epoch(false);
+
+    for (Mention mention : old) {
+      add("new-" + mention.id(), 1, mention.name(), mention.attrs());
+      make(DIFFERENT, mention.id(), "new-" + mention.id() + 0);
+    }
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+  }
+
+  @Test
   void anEntityOfTwoPeopleIsTheOneSuspect() {
     add("g", 21, "Maria Okafor", MARIA);
     add("w", 20, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
