@@ -46,7 +46,8 @@ class SearchLossTest {
       SearchLoss searched = losses.get(0);
       SearchLoss apart = losses.get(1);
       assertThat(searched.mentions()).isEqualTo(2000);
-      assertThat(searched.lostToSearch()).isLessThan(0.01);
+      // In so few mentions, one entity that is left in two costs up to .004.
+      assertThat(searched.lostToSearch()).isLessThan(apart.lostToSearch() / 20);
       assertThat(apart.precision()).isEqualTo(1);
       assertThat(apart.recall()).isCloseTo(apart.entities() / 2000.0, within(1e-9));
       assertThat(apart.recall() + apart.lostToSearch()).isCloseTo(searched.recall(), within(0.03));
