@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.People;
 import coref.inference.batch.Resolver;
+import coref.inference.rounds.Postings.News;
+import coref.inference.rounds.Postings.Posting;
 import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +52,29 @@ final class AttachmentTest {
     assertThat(Audit.of(resolver, corpus))
         .containsEntry("new0", entity)
         .doesNotContainEntry("old3", entity);
+  }
+
+  /** {@link Offer} leaves out weak candidates while attaching, and relies on this. */
+  @Test
+  void aMentionThatJoinsNobodyProbesAgainByAllOfItsKeys() {
+    resolver.resolve(send(marias("old", 4)));
+    Mention stranger = people.mention("stranger", 9000, 0);
+    AtomicInteger probes = new AtomicInteger();
+    resolver.intercept(
+        stage ->
+            (shard, mail, tally) -> {
+              mail.each(
+                  Channels.POSTINGS,
+                  (key, message) -> {
+                    Posting posting = Posting.read(message);
+                    if (posting.news() == News.ADDS && posting.probes(Long.MAX_VALUE)) {
+                      probes.incrementAndGet();
+                    }
+                  });
+              stage.run(shard, mail, tally);
+            });
+    assertThat(resolver.resolve(send(List.of(stranger))).entities()).isEqualTo(2);
+    assertThat(probes).hasValue(MODEL.summarize(stranger).keys().length);
   }
 
   @Test
