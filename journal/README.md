@@ -25,6 +25,7 @@ and some throwaway prototypes from before this repository.
 - [One fact in two forms](one-fact-in-two-forms.md)
 - [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)
 - [Counting words over the whole corpus](counting-the-whole-corpus.md)
+- [What the model loses at scale, and aliases from a sample by person](aliases-from-a-sample-by-person.md)
 - [Values that turn common, and sources that come late](values-that-turn-common.md)
 - [Mentions in one document](mentions-in-one-document.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
