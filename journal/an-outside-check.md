@@ -159,6 +159,6 @@ Where it was wrong:
   journals for some seconds, and they replay it when they start, even after a SIGTERM. Here it was, by its size, the merge of all the others, and epochs rightly went on.
   Our first mending removed the files until none came back. That costs a restart for nothing in the usual case, where an older segment is lost anyway, and one pair of blobs came back twice.
 - **The idle search would never have run.** The writers do not pause for 30 s, and on the checker's mentions it gains too little to publish. The `idle-*` kinds first send
-  a generated corpus, silence the writers, and fail if no epoch is published.
+  a generated corpus, silence the writers, and fail if no epoch is published, with up to three corpora. That failure is how we saw bug 28, and their large epochs showed bug 27.
 
 Bug 26 needed no fault. It showed twice in 994 epochs, because the checker compares the entities of two epochs in a row. A fuzz test then found it in 21 of 35,000 changed entities.
