@@ -45,4 +45,4 @@ sent in six pieces, 10 unchanged entities got another id before, and none after.
 
 A refit's new tables do not know the origins, so only an epoch's last pass takes a step of it. The price: beside epochs of several passes, a refit takes one slice an epoch, and no longer one a pass.
 
-**What is left.** A corpus of under 10,000 mentions, or one that a single pass doubles, is refitted all at once, and that can fall between two passes. The old id then leads to the new one.
+A corpus of under 10,000 mentions, or one that a pass doubles, is refitted all at once. That too could fall between two passes, so it now happens only in the first, or while no id has been published.

@@ -15,4 +15,12 @@ public interface Models extends Serializable {
   default RefitRoom roomForRefit() {
     return RefitRoom.ENOUGH;
   }
+
+  /**
+   * Whether the tables may be switched before this search. Not after an earlier pass of the epoch:
+   * new tables would forget which entities its mentions had in the last snapshot.
+   */
+  default boolean mayRefitAtOnce() {
+    return true;
+  }
 }

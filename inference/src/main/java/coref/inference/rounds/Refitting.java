@@ -131,6 +131,7 @@ final class Refitting {
       return new State(save(Fitting.fit(survey(workers, loading)), size), 0, 0, null);
     }
     if (!isCheap(previous, size.mentions)
+        || !models.mayRefitAtOnce()
         || !(requested || loading || isOutgrown(state.model, previous, size))) {
       return state;
     }

@@ -318,7 +318,10 @@ final class EpochBuilder {
       ration = rations.draw(pipeline, built, mentions);
       // A refit that switched tables between two passes would forget where mentions came from.
       boolean waits = pass == Pass.EARLIER && ration.refit() == RefitRoom.ENOUGH;
-      models.follow(built, waits ? RefitRoom.NOT_YET : ration.refit());
+      models.follow(
+          built,
+          waits ? RefitRoom.NOT_YET : ration.refit(),
+          first || base.resolution().mentions() == 0);
       Resolution previous = built.resolution().stillAt(base.resolution());
       return site.host(
           () -> resolver.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));

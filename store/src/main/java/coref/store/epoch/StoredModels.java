@@ -26,11 +26,13 @@ public final class StoredModels implements Models {
 
   private long epoch;
   private RefitRoom room;
+  private boolean refitAtOnce;
 
   StoredModels() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
-  void follow(Manifest base, RefitRoom room) {
+  void follow(Manifest base, RefitRoom room, boolean refitAtOnce) {
+    this.refitAtOnce = refitAtOnce;
     this.epoch = base.epoch() + 1;
     this.room = room;
   }
@@ -38,6 +40,11 @@ public final class StoredModels implements Models {
   @Override
   public RefitRoom roomForRefit() {
     return room;
+  }
+
+  @Override
+  public boolean mayRefitAtOnce() {
+    return refitAtOnce;
   }
 
   @Override

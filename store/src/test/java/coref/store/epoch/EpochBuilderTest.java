@@ -121,6 +121,28 @@ final class EpochBuilderTest {
     assertThat(rooms).containsExactly(RefitRoom.NOT_YET, RefitRoom.ENOUGH);
   }
 
+  /** The other mentions double the corpus, which calls for a refit, only in a late pass. */
+  @Test
+  void idsSurviveAnEpochOfSeveralPassesInWhichTheCorpusOutgrowsItsModel() throws IOException {
+    int alone = 40;
+    build(4 * alone, i -> company("m" + i, i < alone ? 1000 + i : i % alone, 0));
+    List<String> before = entitiesOf(alone);
+
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+    build(
+        10 * alone,
+        i ->
+            i < 2 * alone
+                ? company("m" + i / 2, i % 2 * 1000 + i / 2, 1 + i % 2)
+                : company("new" + i, 2000 + i / 4, 0));
+
+    assertThat(passes).isGreaterThan(2);
+    assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
   private static Mention company(String id, int number, long revision) {
     String code = Long.toString(new SplittableRandom(number).nextLong(1L << 40, 1L << 41), 36);
     Map<String, String> attrs = Map.of("identifier", code);
