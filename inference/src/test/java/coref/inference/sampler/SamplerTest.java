@@ -83,9 +83,9 @@ final class SamplerTest {
       mentions.add(
           maria(
               Map.of(
-                  "birth_date", (1920 + random.nextInt(40)) + "-04-14",
-                  "identifier", Integer.toString(10_000_000 + 1_111_111 * random.nextInt(40)),
-                  "address", "street" + random.nextInt(40))));
+                  "birth_date", (1920 + random.nextInt(20)) + "-04-14",
+                  "identifier", Integer.toString(10_000_000 + 1_111_111 * random.nextInt(20)),
+                  "address", "street" + random.nextInt(20))));
     }
     OwnedEntities entities = singletons(mentions);
     for (long before = -1, seed = 0; entities.score() > before; seed++) {
