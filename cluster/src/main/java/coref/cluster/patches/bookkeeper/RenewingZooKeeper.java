@@ -24,6 +24,9 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
   private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
   public static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
+  /** Each lasts a session's timeout. A process that starts on a busy core needs several. */
+  private static final int FIRST_SESSION_WAITS = 5;
+
   private final NodeConfig node;
   private final ZooKeeperWatcherBase watchers;
   private volatile ZooKeeper session;
@@ -63,11 +66,28 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
     this.watchers = watchers;
   }
 
-  /** Call it once. The superclass makes the first session in its own way, so that one is ended. */
+  /**
+   * Call it once. The superclass makes the first session in its own way, so that one is ended. It
+   * knows a single voter, which may be gone for good. So this fails if that one does not answer,
+   * however long other requests wait, and the caller has to begin again with another instance.
+   */
   public void connect() throws KeeperException, InterruptedException {
-    exists("/", false);
+    awaitFirstSession();
     watchers.process(new WatchedEvent(Event.EventType.None, Event.KeeperState.Expired, null));
     exists("/", false);
+  }
+
+  private void awaitFirstSession() throws KeeperException, InterruptedException {
+    for (int waits = 1; ; waits++) {
+      try {
+        waitForConnection();
+        return;
+      } catch (KeeperException e) {
+        if (waits == FIRST_SESSION_WAITS) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Whether requests go through a session that {@link #createZooKeeper} made. */

@@ -1,0 +1,38 @@
+package coref.cluster.patches.bookkeeper;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import coref.cluster.node.Address;
+import coref.cluster.node.NodeConfig;
+import coref.cluster.node.Secret;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RenewingZooKeeperTest {
+  /** Its first session knows only that voter, which may be gone for good. */
+  @Test
+  @Timeout(value = 60, threadMode = SEPARATE_THREAD)
+  void connectingGivesUpOnAFirstVoterThatNeverAnswersHoweverLongRequestsWait(@TempDir Path dir)
+      throws Exception {
+    Path secret = dir.resolve("secret");
+    Secret.readOrCreate(secret);
+    List<Address> dead =
+        Stream.of("127.0.0.1:200", "127.0.0.1:230", "127.0.0.1:260").map(Address::parse).toList();
+    NodeConfig node =
+        new NodeConfig(
+            "a", dir.toString(), dead.get(0), dead, secret.toString(), 4, 1, 4096, 60, Map.of());
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, RenewingZooKeeper.FOR_EVER);
+    try {
+      assertThatThrownBy(zooKeeper::connect).isInstanceOf(KeeperException.class);
+    } finally {
+      zooKeeper.close();
+    }
+  }
+}
