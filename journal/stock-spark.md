@@ -118,6 +118,8 @@ with one for each node, the loss of a node doubles an epoch.
   took 57 to 132. An executor now exits after 10 failed heartbeats, not 60, and a distributor resigns if one has been silent for 30 s and is still there. That bounds the delay, and still misses the aim.
 - **A master can stay in recovery for good.** We paused all three for 38 s, and the distributor resigned meanwhile. The old master woke and deleted the application's znode, and the new one threw when it did the same. No executor
   was ever started again. A master now exits after 16 s in recovery. The race did not come back in one more try, so that remedy has only a unit test.
+- **A master that wakes from a pause can register one driver twice.** Executors that were started later had the second id, and the driver refused them every block. That looked like a fault of all nodes, such as full disks,
+  so the distributor would have stayed for 15 minutes. It now resigns when two stages in a row cannot be fetched. That goes by the text of Spark's error, and the test throws that text: the race itself has been seen once.
 - **`cleanShuffleDependencies` visits every path of the lineage,** and the paths can double with each stage. It stops at an RDD that is marked as persistent, so we mark them first.
 
 ## What was lost with the shifts

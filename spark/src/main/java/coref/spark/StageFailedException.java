@@ -11,6 +11,11 @@ public final class StageFailedException extends RuntimeException {
     this.outOfMemory = outOfMemory;
   }
 
+  /** Whether the executors could not fetch the stage's code, which the driver broadcasts. */
+  public boolean isCodeUnavailable() {
+    return getMessage().contains("Failed to get broadcast_");
+  }
+
   /** Whether a task or its executor ran out of memory. */
   public boolean isOutOfMemory() {
     return outOfMemory;

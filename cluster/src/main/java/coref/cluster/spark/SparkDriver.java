@@ -20,6 +20,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -41,6 +42,13 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private static final Duration USUAL_START = Duration.ofSeconds(30);
   private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
 
+  /**
+   * After so many stages in a row whose code the executors could not fetch, this application is
+   * given up. A master that wakes from a pause can register a driver twice, and the driver then
+   * refuses every executor that is started under the second id.
+   */
+  private static final int MAX_UNDELIVERED_STAGES = 2;
+
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
   private final ExecutorRegistry executors = new ExecutorRegistry(System::nanoTime);
@@ -52,6 +60,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private volatile String startProblem;
   private volatile String stage;
   private volatile boolean stageFailed;
+  private final AtomicInteger undeliveredStages = new AtomicInteger();
 
   /**
    * Call it once elected, since the application takes the cluster's cores. It returns at once: the
@@ -175,12 +184,14 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       try {
         Set<String> runners = locality.runners();
         Tally tally = workers.run(next);
+        undeliveredStages.set(0);
         slowNodes.observe(
             runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
         locality.avoid(slowNodes.nodes());
         return tally;
       } catch (StageFailedException e) {
         stageFailed = true;
+        undeliveredStages.addAndGet(e.isCodeUnavailable() ? 1 : 0);
         throw e;
       } finally {
         stage = null;
@@ -243,6 +254,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   public boolean isStopped() {
     boolean starting = starter.isAlive();
     if (!starting && (spark == null || spark.sc().isStopped())) {
+      return true;
+    }
+    if (undeliveredStages.get() >= MAX_UNDELIVERED_STAGES) {
+      LOG.warn("The executors cannot fetch their tasks from this driver");
       return true;
     }
     if (hasUnremovedExecutor()) {

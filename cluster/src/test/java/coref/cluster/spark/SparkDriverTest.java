@@ -310,6 +310,25 @@ class SparkDriverTest {
     assertThat(new File(nodes).list()).hasSize(2);
   }
 
+  /** The message is Spark's own, from a driver that a master had registered twice. */
+  @Test
+  @Order(13)
+  void aDriverWhoseExecutorsCannotFetchItsStagesIsGivenUp() throws Exception {
+    Stage unfetchable =
+        (shard, mail, tally) -> {
+          throw new IllegalStateException(
+              "[INTERNAL_ERROR_BROADCAST] Failed to get broadcast_153_piece0 of broadcast_153");
+        };
+    awaitExecutors();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(rig.driver.isStopped()).isFalse();
+      try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
+        assertThatThrownBy(() -> workers.run(unfetchable)).isInstanceOf(StageFailedException.class);
+      }
+    }
+    assertThat(rig.driver.isStopped()).isTrue();
+  }
+
   private static void requireHaltedInATask(ProcessHandle executor) {
     assertThat(dir.resolve("halted-" + executor.pid())).exists();
   }
