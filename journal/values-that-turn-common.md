@@ -37,6 +37,10 @@ node of 3 million (extrapolated). A vast corpus has under-rated names every day,
 Three generated corpora of 400,000 mentions and six days amended nothing but the planted placeholder. A value never leaves the list, so 64 bogus mentions can
 spoil a true identifier. Fewer than that go unnoticed.
 
+**We were wrong that the limit of a millionth makes this rare.** At 96 million on 32 nodes, each of three days amended the model, and that took 27 s of a day's 90
+([the run](../bench/README.md#thirty-two-nodes-on-stock-spark)). At 24 million none did. It is not mended yet. We would find a value's holders through the key index where it lists them all,
+or gather the reports of many days into one scan while the service is idle.
+
 ## A new kind of source
 
 With weights for each source, a late source needs a refit, and the corpus hardly grows. Dispatch now classifies one new mention in eight.
