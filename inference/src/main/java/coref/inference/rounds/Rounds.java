@@ -50,11 +50,7 @@ final class Rounds {
     search.rounds.add(new Tally());
     search.run(first);
     search.run(new Probe(context, true).then(second));
-    search.beginRound();
-    search.run(new Offer(search.context));
-    if (search.run(new Score(search.context)).get(Counts.EDGES) > 0) {
-      search.run(new Place(search.context));
-      search.run(new Own(search.context));
+    if (search.round()) {
       search.end();
     }
     return search.rounds;
@@ -84,14 +80,22 @@ final class Rounds {
         }
         return;
       }
-      beginRound();
-      run(new Offer(context));
-      if (run(new Score(context)).get(Counts.EDGES) == 0) {
+      if (!round()) {
         return;
       }
-      run(new Place(context));
-      run(new Own(context));
     }
+  }
+
+  /** Scores the pairs, and samples along those that pay. Returns whether there were any. */
+  private boolean round() {
+    beginRound();
+    run(new Offer(context));
+    if (run(new Score(context)).get(Counts.EDGES) == 0) {
+      return false;
+    }
+    run(new Place(context));
+    run(new Own(context));
+    return true;
   }
 
   /** Applies the last outcomes. The probes that they would lead to are kept for the next epoch. */

@@ -66,25 +66,11 @@ public record Resolution(
 
   /** After an epoch that did nothing but move mentions between entities. */
   public Resolution afterMoves(long gain, long entitiesMade) {
-    return new Resolution(
-        epoch + 1,
-        mentions,
-        entities + entitiesMade,
-        score + gain,
-        conflicts,
-        model,
-        generation,
-        restless,
-        refit,
-        mentionsWhenSettled,
-        companies,
-        decisions,
-        contradicted,
-        quarantine);
+    return with(epoch + 1, entities + entitiesMade, score + gain, quarantine);
   }
 
   public Resolution with(Quarantine quarantine) {
-    return with(epoch, quarantine);
+    return with(epoch, entities, score, quarantine);
   }
 
   /**
@@ -92,10 +78,10 @@ public record Resolution(
    * no snapshot has shown yet, and which entity each mention had in the last.
    */
   public Resolution stillAt(Resolution base) {
-    return with(base.epoch, quarantine);
+    return with(base.epoch, entities, score, quarantine);
   }
 
-  private Resolution with(long epoch, Quarantine quarantine) {
+  private Resolution with(long epoch, long entities, long score, Quarantine quarantine) {
     return new Resolution(
         epoch,
         mentions,
