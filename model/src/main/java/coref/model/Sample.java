@@ -150,9 +150,9 @@ public final class Sample {
   }
 
   /** Takes the sample for one of a corpus so many times as large, which is yet to come. */
-  public void extrapolate(int times) {
+  public void extrapolate(double times) {
     for (int type = 0; type < offered.length; type++) {
-      offered[type] *= times;
+      offered[type] = (long) Math.ceil(offered[type] * times);
     }
   }
 

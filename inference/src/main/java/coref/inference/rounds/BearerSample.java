@@ -23,6 +23,9 @@ final class BearerSample {
   private static final int BEARER_BITS = 16;
   private static final int ENTRY_BYTES = (RANK_BITS + BEARER_BITS) / Byte.SIZE;
 
+  /** Those of a full sample. */
+  static final int MAX_BYTES = SIZE * ENTRY_BYTES;
+
   /** Ascending. Each is a mention's rank above its bearer. */
   private final LongArrayList entries = new LongArrayList(1);
 

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +30,16 @@ import java.util.stream.Stream;
  * mentions that show it are resolved. {@link Read} sends a sample of their uses to each value's
  * shard, where this stage adds them to those of earlier epochs. It needs no exchange of its own.
  *
- * @param mentions the size of the corpus
+ * <p>Amending the model costs a scan of all mentions, and in a vast corpus some value passes any
+ * fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions have
+ * come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test.
+ *
+ * @param before the size of the corpus before this epoch
+ * @param mentions its size with this epoch
  * @param growth that size over the one that the model was made for, or 1 if that is more
  */
-record CountBearers(long mentions, double growth) implements Stage {
-  /** Value to its {@link BearerSample}. No score depends on it, so it may be lost or cleared. */
+record CountBearers(long before, long mentions, double growth) implements Stage {
+  /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
   private static final Table SAMPLES = new Table(14, "bearers", Table.Kind.PACKED);
 
   /** One mention in so many is looked at. A value is found at about 64 mentions. */
@@ -42,11 +48,8 @@ record CountBearers(long mentions, double growth) implements Stage {
   /** A name is reported if it has this many times more mentions than it should have bearers. */
   private static final int SURPRISE = 64;
 
-  /**
-   * And if it is on this share of the mentions. A vast corpus has lesser surprises every day, and
-   * each report costs a scan of all mentions.
-   */
-  private static final double MIN_NAME_SHARE = 1e-6;
+  /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
+  private static final double BACKGROUND_RATE = 1e-5;
 
   /** For each shard and epoch. The others are reported when they are next used. */
   private static final int MAX_REPORTED = 256;
@@ -57,6 +60,35 @@ record CountBearers(long mentions, double growth) implements Stage {
       Uses uses = new Uses(in.varint(), new BearerSample());
       uses.sample.addAll(in.bytes());
       return uses;
+    }
+  }
+
+  /**
+   * A value's row.
+   *
+   * @param lowest the least that its {@link #surplus} has been, at most 0. It is kept only for a
+   *     value that the model underrates, which spares the other rows a write in each epoch
+   */
+  private record History(BearerSample sample, OptionalLong lowest) {
+    static History fromRow(byte[] row) {
+      BearerSample sample = new BearerSample();
+      int end = row == null ? 0 : Math.min(row.length, BearerSample.MAX_BYTES);
+      if (row != null) {
+        sample.addAll(Arrays.copyOf(row, end));
+      }
+      return new History(
+          sample,
+          row == null || row.length == end
+              ? OptionalLong.empty()
+              : OptionalLong.of(
+                  -new ByteReader(Arrays.copyOfRange(row, end, row.length)).varint()));
+    }
+
+    byte[] toRow() {
+      byte[] entries = sample.toBytes();
+      return lowest.isEmpty()
+          ? entries
+          : new ByteWriter().raw(entries, 0, entries.length).varint(-lowest.getAsLong()).toBytes();
     }
   }
 
@@ -112,12 +144,22 @@ record CountBearers(long mentions, double growth) implements Stage {
         Channels.USES,
         Uses::read,
         (value, sent) -> {
-          BearerSample sample = update(value, sent, shard);
+          byte[] stored = shard.get(SAMPLES, value);
+          History past = History.fromRow(stored);
+          BearerSample sample = past.sample;
+          long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
+          sent.forEach(uses -> sample.addAll(uses.sample.toBytes()));
           long expected = sent.stream().mapToLong(Uses::expected).max().orElseThrow();
           double uses = sample.mentions() * ONE_IN;
-          double least = Math.max(SURPRISE * expected * growth, MIN_NAME_SHARE * mentions);
-          if (sample.isShared() && (expected == 0 || uses >= least)) {
+          boolean underrated = sample.isShared() && uses >= SURPRISE * expected * growth;
+          if (underrated && surplus(sample, mentions) - lowest >= uses / 2) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
+          }
+          byte[] row =
+              new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty())
+                  .toRow();
+          if (!Arrays.equals(row, stored)) {
+            shard.put(SAMPLES, value, row);
           }
         });
     common.stream()
@@ -126,18 +168,9 @@ record CountBearers(long mentions, double growth) implements Stage {
         .forEach(found -> tally.note(new ByteWriter().longs(found).toBytes()));
   }
 
-  private static BearerSample update(long value, List<Uses> sent, Shard shard) {
-    BearerSample sample = new BearerSample();
-    byte[] stored = shard.get(SAMPLES, value);
-    if (stored != null) {
-      sample.addAll(stored);
-    }
-    sent.forEach(uses -> sample.addAll(uses.sample.toBytes()));
-    byte[] row = sample.toBytes();
-    if (!Arrays.equals(row, stored)) {
-      shard.put(SAMPLES, value, row);
-    }
-    return sample;
+  /** A value's mentions, less those that the background rate gives in a corpus of this size. */
+  private static long surplus(BearerSample sample, long corpus) {
+    return Math.round(sample.mentions() * ONE_IN - BACKGROUND_RATE * corpus);
   }
 
   /**

@@ -56,12 +56,15 @@ public final class Distributor {
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
     long atMost = previous.mentions() + totals.get(Read.READ);
     double growth = known == null ? 1 : Math.max(1, (double) atMost / known.madeFor());
-    Stage admit = new Admit(previous.generation()).then(new CountBearers(atMost, growth));
+    Stage admit =
+        new Admit(previous.generation())
+            .then(new CountBearers(previous.mentions(), atMost, growth));
     if (recovery != null || previous.quarantine().mentions() > 0) {
       admit = admit.then(new UpdateQuarantine(previous, models, recovery));
     }
     // If no fit is near, mentions are summarized in the task that admits them.
-    boolean stays = known != null && (recovery != null || !Refitting.isCheap(previous, atMost));
+    boolean mayFit = source.expectedCorpus() > 0 || Refitting.isCheap(previous, atMost);
+    boolean stays = known != null && (recovery != null || !mayFit);
     long read = totals.get(Read.READ);
     // Most mentions of an epoch that doubles the corpus would find no old entity to join.
     boolean attaching =
@@ -84,7 +87,8 @@ public final class Distributor {
     if (!stays) {
       state =
           given == null
-              ? refitting.beforeSearch(workers, previous, state, size, refit, source.beginsLoad())
+              ? refitting.beforeSearch(
+                  workers, previous, state, size, refit, source.expectedCorpus())
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
     }
     Fitted storedUnder = state.model();

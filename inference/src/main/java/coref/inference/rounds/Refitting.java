@@ -36,12 +36,6 @@ final class Refitting {
   /** With this much, it does not wait for a lull. */
   private static final int GROWTH_WHILE_BUSY = 32;
 
-  /**
-   * How much larger a corpus a load's first model is made for. It then suits a load of 4 to 32
-   * epochs. A shorter one ends in a refit, which at that size is cheap.
-   */
-  private static final int AHEAD = 4;
-
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
 
@@ -126,18 +120,21 @@ final class Refitting {
       State state,
       Size size,
       boolean requested,
-      boolean loading) {
+      long expectedCorpus) {
+    double ahead = Math.max(1, (double) expectedCorpus / size.mentions);
     if (state.model == null) {
-      return new State(save(Fitting.fit(survey(workers, loading)), size), 0, 0, null);
+      return new State(save(Fitting.fit(survey(workers, ahead)), size), 0, 0, null);
     }
-    if (!isCheap(previous, size.mentions)
-        || !models.mayRefitAtOnce()
-        || !(requested || loading || isOutgrown(state.model, previous, size))) {
+    boolean due =
+        expectedCorpus > 0
+            || (isCheap(previous, size.mentions)
+                && (requested || isOutgrown(state.model, previous, size)));
+    if (!due || !models.mayRefitAtOnce()) {
       return state;
     }
     giveUp(workers, state);
     CommonValues common = models.load(state.model.address()).commonValues();
-    Fitted model = save(Fitting.fit(survey(workers, loading)).with(common), size);
+    Fitted model = save(Fitting.fit(survey(workers, ahead)).with(common), size);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
@@ -242,9 +239,9 @@ final class Refitting {
     return state.with(null);
   }
 
-  private static SampleBySource survey(Workers workers, boolean loading) {
+  private static SampleBySource survey(Workers workers, double ahead) {
     SampleBySource sample = Fitting.survey(workers, new Tally());
-    sample.samples().forEach(own -> own.extrapolate(loading ? AHEAD : 1));
+    sample.samples().forEach(own -> own.extrapolate(ahead));
     return sample;
   }
 

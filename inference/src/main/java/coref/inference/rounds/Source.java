@@ -19,9 +19,12 @@ public interface Source extends Serializable {
     read(part, parts, mentions);
   }
 
-  /** Whether these are the first mentions of a load, of which about as many again are waiting. */
-  default boolean beginsLoad() {
-    return false;
+  /**
+   * If these mentions begin a load, the size of the corpus that a new model is to be made for, and
+   * otherwise 0. What is stored must then be little enough to rescore in one epoch.
+   */
+  default long expectedCorpus() {
+    return 0;
   }
 
   /** How its pass differs from an ordinary one, or null. */
@@ -63,20 +66,15 @@ public interface Source extends Serializable {
     return Lookup.keyOf(ruling.decision().first());
   }
 
-  /** The same mentions, of which {@link #beginsLoad} is true. */
-  default Source beginningLoad() {
-    record Beginning(Source source) implements WithRulings {
+  /** The same mentions, with this {@link #expectedCorpus}. */
+  default Source beginningLoad(long expectedCorpus) {
+    record Beginning(Source source, long expectedCorpus) implements WithRulings {
       @Override
       public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
         source.read(part, parts, mentions, rulings);
       }
-
-      @Override
-      public boolean beginsLoad() {
-        return true;
-      }
     }
-    return new Beginning(this);
+    return new Beginning(this, expectedCorpus);
   }
 
   /**

@@ -139,7 +139,7 @@ final class DistributorTest {
   void aLoadKeepsItsFirstModelUnlessItEndsEarlyOrItsMentionsChange(
       int epochs, boolean unlike, boolean kept) {
     try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
-      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(), false);
+      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(22_000), false);
       Fitted first = resolver.resolution().model();
       // No epoch may find the corpus both tiny and doubled, or it would refit at once.
       for (int epoch = 1; epoch < epochs; epoch++) {
@@ -150,6 +150,16 @@ final class DistributorTest {
       assertThat(last.corpusSize()).isEqualTo(corpus.size());
       assertThat(last.version().equals(first.version())).isEqualTo(kept);
       assertThat(last.madeFor()).isEqualTo(corpus.size());
+    }
+  }
+
+  @Test
+  void aLoadThatIsRecognisedLateIsRefittedAtOnceAlthoughTheCorpusHasNotDoubled() {
+    try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
+      resolver.advance(send(people.mentions("first", 10_500, 80_000)), false);
+      resolver.advance(send(people.mentions("more", 2000, 80_000)).beginningLoad(50_000), false);
+      assertThat(resolver.resolution().model().madeFor()).isBetween(50_000L, 50_010L);
+      Audit.of(resolver, corpus);
     }
   }
 

@@ -3,6 +3,7 @@ package coref.store.epoch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.inference.rounds.Settings;
+import coref.inference.rows.Resolution;
 import coref.store.Cut;
 import coref.store.IngestLog;
 import java.io.IOException;
@@ -38,6 +39,15 @@ final class Bursts {
 
   /** Nearly all that the gateways take. */
   private static final double EPOCHS_OF_A_LOAD = 1.75;
+
+  /**
+   * For how many full epochs a load's model is made. It then suits a load of 4 to 32. A shorter one
+   * ends in a refit, which at that size is cheap.
+   */
+  private static final int EPOCHS_AHEAD = 4;
+
+  /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */
+  private static final double MIN_LOAD_GROWTH = 0.125;
 
   private static final int EPOCH_TO_WAIT = 25;
   private static final int WINDOWS_FOR_A_RETRY = 8;
@@ -77,17 +87,48 @@ final class Bursts {
   }
 
   /**
-   * Whether the cut is the first full epoch of a service, and most of another follows it. This
-   * waits to see, since a model that is made for a load does not suit a corpus that ends here.
+   * The size of corpus to make a new model for if this cut begins a load, and otherwise 0.
+   *
+   * <p>A load is recognised when the corpus first fills an epoch, in however many cuts, and its
+   * feeds go on. This waits to see, since a model that is made for a load does not suit a corpus
+   * that ends here. It must not depend on the feeds' speed: on a large cluster they cannot fill an
+   * epoch before the log is cut.
    */
-  boolean beginsLoad(Cut published, long held, Cut cut, int shards)
+  long expectedCorpus(Cut published, Resolution held, Cut cut, int shards)
       throws IOException, InterruptedException {
-    if (search.isFull(held, shards) || !search.isFull(cut.mentionsSince(published), shards)) {
-      return false;
+    long added = cut.mentionsSince(published);
+    boolean expected = held.model() != null && held.model().madeFor() > held.mentions();
+    boolean begins =
+        !expected
+            && search.passes(held.mentions(), shards) == 1
+            && search.isFull(held.mentions() + added, shards)
+            && added >= MIN_LOAD_GROWTH * held.mentions()
+            && goesOn(cut, held.mentions() + added, shards);
+    return begins ? EPOCHS_AHEAD * search.fullMentions() * shards : 0;
+  }
+
+  /** Whether the burst outlasts the wait, or brings the corpus to most of two full epochs. */
+  private boolean goesOn(Cut cut, long corpus, int shards)
+      throws IOException, InterruptedException {
+    int quiet = 0;
+    for (int windows = 0; windows < MOST_WINDOWS; windows++) {
+      if (search.isFull((long) (corpus / EPOCHS_OF_A_LOAD), shards)) {
+        return true;
+      }
+      if (quiet == WINDOWS_FOR_A_RETRY + QUIET_WINDOWS) {
+        return false;
+      }
+      Thread.sleep(window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      corpus += cut.mentionsSince(before);
+      quiet = cut.mentionsSince(before) <= steady(shards) ? quiet + 1 : 0;
     }
-    retryMillis = WINDOWS_FOR_A_RETRY * window.toMillis();
-    long all = awaitEnd(cut, log.cut(cut), shards).mentionsSince(published);
-    return search.isFull((long) (all / EPOCHS_OF_A_LOAD), shards);
+    return true;
+  }
+
+  private static long steady(int shards) {
+    return (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
@@ -101,7 +142,7 @@ final class Bursts {
     }
     MILLISECONDS.sleep(retryMillis);
     long unwatched = unwatchedFor.dividedBy(window);
-    long steady = (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
+    long steady = steady(shards);
     boolean goesOn = unwatched > 0 && !wasBurst;
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
     int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;

@@ -114,16 +114,16 @@ final class EpochBuilder {
   }
 
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
-    return build(base, cut, refitRequests, false);
+    return build(base, cut, refitRequests, 0);
   }
 
-  /** The last argument is for {@link Source#beginsLoad}. */
-  Manifest build(Manifest base, Cut cut, long refitRequests, boolean beginsLoad)
+  /** The last argument is for {@link Source#expectedCorpus}. */
+  Manifest build(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
     // Attempts are counted from the published epoch, also if a restore passes over numbers.
     attempts.follow(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
-      Manifest next = new Attempt(base, cut, refitRequests, beginsLoad).build();
+      Manifest next = new Attempt(base, cut, refitRequests, expectedCorpus).build();
       rations.built(ration, next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
@@ -142,7 +142,7 @@ final class EpochBuilder {
   Optional<Manifest> buildIdle(
       Manifest base, Cut cut, IdleProgress progress, long sliceBytes, Urgency urgency)
       throws IOException {
-    Attempt attempt = new Attempt(base, cut, base.refitRequests(), false);
+    Attempt attempt = new Attempt(base, cut, base.refitRequests(), 0);
     Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, urgency);
     next.ifPresent(built -> rations.built(ration, built.report().bytesWritten() > 0));
     return next;
@@ -159,18 +159,18 @@ final class EpochBuilder {
     private final Manifest base;
     private final Cut cut;
     private final long refitRequests;
-    private final boolean beginsLoad;
+    private final long expectedCorpus;
     private final long mentions;
     private final Source source;
     private final Tally totals = new Tally();
     private Manifest built;
     private boolean first = true;
 
-    Attempt(Manifest base, Cut cut, long refitRequests, boolean beginsLoad) throws IOException {
+    Attempt(Manifest base, Cut cut, long refitRequests, long expectedCorpus) throws IOException {
       this.base = base;
       this.cut = cut;
       this.refitRequests = refitRequests;
-      this.beginsLoad = beginsLoad;
+      this.expectedCorpus = expectedCorpus;
       this.mentions = cut.mentionsSince(base.cut());
       this.source = LogSource.between(base.cut(), cut);
       Resolution start =
@@ -239,8 +239,8 @@ final class EpochBuilder {
       Source taken = mentionsOf(share);
       if (action != null) {
         taken = taken.during(new Recovery(action, share.keys(), error));
-      } else if (beginsLoad && first) {
-        taken = taken.beginningLoad();
+      } else if (expectedCorpus > 0 && first) {
+        taken = taken.beginningLoad(expectedCorpus);
       }
       // The pass of last resort has nothing left that it could leave out.
       long taskBytes = action == Action.ABANDON_REFIT ? Long.MAX_VALUE : search.taskBytes();

@@ -196,11 +196,11 @@ public final class EpochLoop implements AutoCloseable {
       cut = storage.log().cut(base.cut());
     }
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
-    boolean beginsLoad =
-        bursts.beginsLoad(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());
+    long expectedCorpus =
+        bursts.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
     status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
-    Manifest next = builder.build(base, cut, refitRequests, beginsLoad);
+    Manifest next = builder.build(base, cut, refitRequests, expectedCorpus);
     loadAndPublish(next);
     bursts.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();

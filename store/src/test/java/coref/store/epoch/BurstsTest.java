@@ -3,6 +3,8 @@ package coref.store.epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.rounds.Settings;
+import coref.inference.rows.Resolution;
+import coref.inference.rows.Resolution.Fitted;
 import coref.store.Batch;
 import coref.store.Cut;
 import coref.store.IngestLog;
@@ -95,12 +97,35 @@ class BurstsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 60000, true", "0, 20000, false", "64000, 60000, false"})
-  void aFirstFullEpochBeginsALoadIfMostOfAnotherFollows(long held, long following, boolean load)
-      throws Exception {
-    IngestLog log = new GrowingLog(LongStream.of(0, following, 0, 0, 0, 0).iterator());
-    Bursts bursts = new Bursts(log, WINDOW, Settings.STANDARD.withFullMentions(2000));
-    assertThat(bursts.beginsLoad(Cut.EMPTY, held, cutAt(64_000), 32)).isEqualTo(load);
+  @CsvSource(
+      textBlock =
+          """
+          # held, its model's size, the cut, mentions a window after it, for how many windows
+          0,      0,      64000,  60000, 1,  true
+          0,      0,      64000,  20000, 1,  false
+          # Feeds that are too slow to fill a cut, whether they go on or not.
+          0,      0,      24000,  600,   99, false
+          40000,  24000,  30000,  600,   99, true
+          40000,  24000,  30000,  600,   10, false
+          # Feeds that are kept out, since an epoch under way counts as backlog.
+          24000,  24000,  100000, 0,     0,  true
+          # A load that was missed in its first cut, and one that was not.
+          64000,  64000,  64000,  0,     0,  true
+          64000,  256000, 64000,  60000, 99, false
+          # An ordinary day, and a corpus that is too large to rescore at once.
+          63000,  63000,  2000,   600,   99, false
+          128000, 128000, 64000,  60000, 99, false
+          """)
+  void aLoadIsRecognisedWhenTheCorpusFillsAnEpochAndItsFeedsGoOn(
+      long held, long madeFor, long cut, long rate, int windows, boolean load) throws Exception {
+    LongStream arrivals = LongStream.range(0, 99).map(window -> window < windows ? rate : 0);
+    Bursts bursts =
+        new Bursts(
+            new GrowingLog(arrivals.iterator()), WINDOW, Settings.STANDARD.withFullMentions(2000));
+    Fitted model = held == 0 ? null : new Fitted("v", "a", held, 0, madeFor);
+    Resolution before = new Resolution(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null);
+    assertThat(bursts.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
+        .isEqualTo(load ? 256_000 : 0);
   }
 
   private static Bursts over(LongStream arrivals) {
