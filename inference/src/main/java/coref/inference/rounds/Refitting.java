@@ -290,7 +290,7 @@ final class Refitting {
     // The trial would average a new source's errors away, if the fit could not tell it apart.
     boolean stays =
         ofItsSize
-            && !trial.isWorthRescoring()
+            && !trial.isWorthRescoring((double) surveyed.mentions / old.corpusSize())
             && !SourceGrowth.hasUnfamiliar(old, surveyed.mentions);
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     Fitted tried =

@@ -19,7 +19,10 @@ import java.util.Map;
  * @param regret in nats for each mention, of the type and source that have the most
  */
 public record Trial(Model model, double regret) {
-  /** Twice that of a load's first model, if the load is all alike (journal/loading-a-base.md). */
+  /**
+   * And as much again for each doubling of the corpus since the old model's fit. A larger sample
+   * differs by under half of that, at little cost in accuracy (journal/loading-a-base.md).
+   */
   private static final double BEARABLE = 0.03;
 
   public static Trial of(Model old, SampleBySource sample) {
@@ -33,8 +36,10 @@ public record Trial(Model model, double regret) {
             .orElseThrow());
   }
 
-  boolean isWorthRescoring() {
-    return regret > BEARABLE;
+  /** The corpus is so many times as large as when the old model was fitted or last tried. */
+  boolean isWorthRescoring(double growth) {
+    double doublings = StrictMath.log(Math.max(1, growth)) / StrictMath.log(2);
+    return regret > BEARABLE * (1 + doublings);
   }
 
   private static double regret(Model old, Model model, List<Mention> mentions) {

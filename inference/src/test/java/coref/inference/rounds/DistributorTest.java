@@ -163,6 +163,14 @@ final class DistributorTest {
     }
   }
 
+  /** The first figure is that of a load of 96 million mentions that are all alike. */
+  @Test
+  void theRegretThatComesOfGrowthAloneCallsForNoRefit() {
+    assertThat(new Trial(null, 0.056).isWorthRescoring(15)).isFalse();
+    assertThat(new Trial(null, 0.056).isWorthRescoring(1.1)).isTrue();
+    assertThat(new Trial(null, 0.5).isWorthRescoring(32)).isTrue();
+  }
+
   /** As from a source that gives one stand-in for every identifier, and no date of birth. */
   private static List<Mention> withPlaceholder(List<Mention> mentions) {
     return mentions.stream()
