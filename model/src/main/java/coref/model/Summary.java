@@ -4,6 +4,7 @@ import coref.model.factors.Circumstances;
 import coref.model.factors.Documents;
 import coref.model.factors.FieldValues;
 import coref.model.factors.Keys;
+import coref.model.factors.Signature;
 import coref.model.factors.Slot;
 import coref.model.factors.SourceCounts;
 import coref.model.factors.TextVector;
@@ -392,6 +393,14 @@ public final class Summary {
   /** Hashes of its name, birth date and heaviest values: what tells it from others with its key. */
   public int[] valueHashes() {
     return keySource().valueHashes();
+  }
+
+  /** Its {@link Signature}. */
+  public int signature() {
+    return Signature.of(
+        slots[Trait.NAME.ordinal()],
+        slots[Trait.BIRTH_DATE.ordinal()],
+        slots[Trait.IDENTIFIER.ordinal()]);
   }
 
   private Keys keySource() {

@@ -18,7 +18,7 @@ public record Format(int record, int tables, int model, long words) implements S
   private static final int RECORD = 3;
 
   /** Raise it whenever a derived table changes. Nothing else is needed. */
-  private static final int TABLES = 3;
+  private static final int TABLES = 4;
 
   /** {@code SearchWordsTest} keeps it true. It changes with ICU's transliterations, too. */
   private static final long WORDS = -971426464540415720L;

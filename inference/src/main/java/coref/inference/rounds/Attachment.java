@@ -72,7 +72,7 @@ final class Attachment {
     visits.forEach(visit -> keys.removeAll(LongArrayList.wrap(visit.keys())));
     keys.addAll(probes);
     owner
-        .postings(host.id(), host.id())
+        .postings(host.id(), host.id(), sum.signature())
         .tell(Postings.News.HOLDS, keys.toLongArray(), Postings.rank(size), probes::contains);
     return true;
   }

@@ -5,6 +5,7 @@ import coref.inference.rounds.Postings.Posting;
 import coref.inference.rows.Ids;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.factors.Signature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,16 +14,17 @@ import java.util.List;
  * A row of the key index: how many entities hold one key, and which, up to a cap. Of a fuller block
  * the largest are listed, since they are the likeliest to be meant.
  *
- * <p>Most rows are one small entity, in five bytes. A row is a list of varints: an even one is a
+ * <p>Most rows are one small entity, in eight bytes. A row is a list of varints: an even one is a
  * {@linkplain Ids#flip flipped} id of rank 0, and an odd one is that plus one, followed by a rank.
- * If that rank is 0, the number is no id, but counts the holders that are not listed.
+ * If that rank is 0, the number is no id, but counts the holders that are not listed. Each id ends
+ * with the entity's {@link Signature}.
  *
  * @param holders exact until the block has been over its cap, and a little low after that
  * @param listed the largest first. Until it is stored it may exceed the cap
  */
 record Block(long holders, List<Posting> listed) {
   static final int CAP = 24;
-  private static final int ID_BYTES = 5;
+  private static final int POSTING_BYTES = 5 + Signature.BYTES;
   private static final byte[] NO_ROW = new byte[0];
 
   private static final Comparator<Posting> LARGEST_FIRST =
@@ -33,7 +35,8 @@ record Block(long holders, List<Posting> listed) {
 
   /** The block in the row, which may be null, after the news. */
   static Block of(byte[] row, List<Posting> news) {
-    List<Posting> listed = new ArrayList<>(news.size() + (row == null ? 0 : row.length / ID_BYTES));
+    List<Posting> listed =
+        new ArrayList<>(news.size() + (row == null ? 0 : row.length / POSTING_BYTES));
     long holders = 0;
     for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
       long number = in.varint();
@@ -41,7 +44,7 @@ record Block(long holders, List<Posting> listed) {
       if ((number & 1) == 1 && rank == 0) {
         holders += number >> 1;
       } else {
-        listed.add(Posting.stored(Ids.flip(number & ~1L), rank));
+        listed.add(Posting.stored(Ids.flip(number & ~1L), rank, in.fixed24()));
         holders++;
       }
     }
@@ -69,7 +72,7 @@ record Block(long holders, List<Posting> listed) {
 
   /** No bytes if nobody holds the key. */
   byte[] toRow() {
-    ByteWriter out = new ByteWriter(ID_BYTES * Math.min(CAP, listed.size()) + 12);
+    ByteWriter out = new ByteWriter(POSTING_BYTES * Math.min(CAP, listed.size()) + 12);
     long unlisted = holders;
     int room = CAP;
     for (Posting posting : listed) {
@@ -81,6 +84,7 @@ record Block(long holders, List<Posting> listed) {
         } else {
           out.varint(number | 1).varint(posting.rank());
         }
+        out.fixed(posting.signature(), Signature.BYTES);
       }
     }
     if (unlisted > 0) {

@@ -1,5 +1,6 @@
 package coref.inference.rounds;
 
+import coref.model.factors.Signature;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -28,9 +29,18 @@ final class Candidate {
    */
   private static final double ENOUGH = 0.3;
 
+  /**
+   * The votes that a candidate needs for each mismatch of {@link Signature}s: more than that of a
+   * key that five entities hold.
+   */
+  private static final double VOTES_PER_MISMATCH = 0.45;
+
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
   private double votes;
+
+  /** The fewest under any key, since some of its postings may be out of date. */
+  private int mismatches = Integer.MAX_VALUE;
 
   private Candidate(long entity) {
     this.entity = entity;
@@ -47,15 +57,17 @@ final class Candidate {
     double most = 0;
     for (Pair pair : pairs) {
       double vote = 1 / Math.sqrt((double) pair.holders());
-      for (long entity : pair.candidates()) {
-        Candidate candidate = all.computeIfAbsent(entity, Candidate::new);
+      for (int i = 0; i < pair.candidates().length; i++) {
+        Candidate candidate = all.computeIfAbsent(pair.candidates()[i], Candidate::new);
+        candidate.mismatches = Math.min(candidate.mismatches, pair.mismatches()[i]);
         candidate.add(pair.key(), vote);
         most = Math.max(most, candidate.votes);
       }
     }
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
-      if (candidate.votes >= Math.min(ENOUGH, LEAST_SHARE * most)) {
+      if (candidate.votes >= Math.min(ENOUGH, LEAST_SHARE * most)
+          && candidate.votes >= VOTES_PER_MISMATCH * candidate.mismatches) {
         best.add(candidate);
       }
     }

@@ -25,12 +25,15 @@ import java.util.List;
  * shard would have to score each. They are grouped at their homes first.
  */
 record Dispatch(Context context) implements Stage {
+  /** What a mention asks the key index. */
+  private record Query(long[] keys, int signature) {}
+
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Model model = context.model();
     Lookup lookup = new Lookup(shard, context.tables());
     List<Arrival> arrivals = new ArrayList<>();
-    List<long[]> keys = new ArrayList<>();
+    List<Query> queries = new ArrayList<>();
     shard.scan(
         Tables.CHANGES,
         (handle, row) -> {
@@ -39,7 +42,9 @@ record Dispatch(Context context) implements Stage {
             Summary summary = model.summarize(mention);
             SourceGrowth.count(handle, mention, model, tally);
             arrivals.add(Arrival.held(handle, summary, mail.budget()));
-            keys.add(context.attaching() ? Part.arrival(handle, summary).keys() : null);
+            if (context.attaching()) {
+              queries.add(new Query(Part.arrival(handle, summary).keys(), summary.signature()));
+            }
           }
           return true;
         });
@@ -53,8 +58,9 @@ record Dispatch(Context context) implements Stage {
       shard.put(
           Tables.ARRIVALS, arrival.handle(), new Waiting(homes.of(i), arrival.summary()).toRow());
       if (!homes.isHot(i)) {
-        new Postings(context, mail, arrival.handle(), arrival.handle())
-            .tell(News.LOOKS, keys.get(i), 0, Owner.ALL_KEYS);
+        Query query = queries.get(i);
+        new Postings(context, mail, arrival.handle(), arrival.handle(), query.signature())
+            .tell(News.LOOKS, query.keys(), 0, Owner.ALL_KEYS);
       }
     }
   }

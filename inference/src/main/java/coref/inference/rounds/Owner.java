@@ -17,6 +17,7 @@ import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Tally;
 import coref.model.Model;
+import coref.model.factors.Signature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -133,7 +134,8 @@ final class Owner {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
-      postings(entity.id(), group.host).update(entity.parts(), List.of(), NO_KEYS, Curiosity.NONE);
+      postings(entity.id(), group.host, Signature.UNKNOWN)
+          .update(entity.parts(), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
       record(group, lineage, heir, after.get(heir));
@@ -172,7 +174,7 @@ final class Owner {
     if (isNewlyDivided(forebear, whole) && Unsealing.hidesContradictions(sealed)) {
       unseal(sealed);
     }
-    Postings postings = postings(id, group.host);
+    Postings postings = postings(id, group.host, whole.summary().signature());
     if (forebear != null) {
       unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
     } else {
@@ -183,7 +185,8 @@ final class Owner {
   /** Has an entity that did not change look for candidates, by those of the keys that it holds. */
   void probe(StoredEntity entity, long host, LongPredicate keys) {
     List<Part> parts = entity.parts();
-    unsettle(entity.id(), postings(entity.id(), host).update(parts, parts, keys, Curiosity.NONE));
+    Postings postings = postings(entity.id(), host, entity.summary().signature());
+    unsettle(entity.id(), postings.update(parts, parts, keys, Curiosity.NONE));
   }
 
   /** The first sampling is always followed by a round, but a round may be the epoch's last. */
@@ -216,8 +219,8 @@ final class Owner {
     return attached && context.round() == 0 ? Curiosity.NONE : Curiosity.NEW;
   }
 
-  Postings postings(long entity, long host) {
-    return new Postings(context, mail, entity, host);
+  Postings postings(long entity, long host, int signature) {
+    return new Postings(context, mail, entity, host, signature);
   }
 
   /** Records that new mentions have joined the host, with no search. */

@@ -2,14 +2,24 @@ package coref.inference.rounds;
 
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
+import coref.model.factors.Signature;
 
-/** Tells an entity of candidates, with which it shares a key that so many entities hold. */
-record Pair(long key, long holders, long[] candidates) {
+/**
+ * Tells an entity of candidates, with which it shares a key that so many entities hold.
+ *
+ * @param mismatches of its {@link Signature} with each candidate's
+ */
+record Pair(long key, long holders, long[] candidates, byte[] mismatches) {
+  /** With no mismatches. */
+  Pair(long key, long holders, long[] candidates) {
+    this(key, holders, candidates, new byte[candidates.length]);
+  }
+
   void send(long entity, Mail mail) {
-    mail.post(Channels.PAIRS, entity).key(key).varint(holders).keys(candidates);
+    mail.post(Channels.PAIRS, entity).key(key).varint(holders).keys(candidates).bytes(mismatches);
   }
 
   static Pair read(ByteReader in) {
-    return new Pair(in.key(), in.varint(), in.keys());
+    return new Pair(in.key(), in.varint(), in.keys(), in.bytes());
   }
 }

@@ -4,6 +4,7 @@ import coref.inference.hierarchy.Part;
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
+import coref.model.factors.Signature;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -12,8 +13,10 @@ import java.util.function.LongPredicate;
  * Tells the key index how an entity's keys have changed, and by which it looks for candidates.
  *
  * @param host of the super-entity that it was just sampled in, whose members have met already
+ * @param signature the entity's {@link Signature}. The index keeps the last that was posted under
+ *     each key, so it may be that of an earlier state, in which the entity held the key too
  */
-record Postings(Context context, Mail mail, long entity, long host) {
+record Postings(Context context, Mail mail, long entity, long host, int signature) {
   /** A key is rare if no more entities than this hold it. */
   private static final int RARE = 8;
 
@@ -41,16 +44,16 @@ record Postings(Context context, Mail mail, long entity, long host) {
   }
 
   /** One entity's news about one key. {@code company} is a hash of the host. */
-  record Posting(long entity, int flags, int company) {
+  record Posting(long entity, int flags, int signature, int company) {
     /** An entity that the index lists, and that has no news. */
-    static Posting stored(long entity, int rank) {
-      return new Posting(entity, rank << FLAGS | News.HOLDS.ordinal(), 0);
+    static Posting stored(long entity, int rank, int signature) {
+      return new Posting(entity, rank << FLAGS | News.HOLDS.ordinal(), signature, 0);
     }
 
     static Posting read(ByteReader in) {
       long entity = in.key();
       int flags = in.count();
-      return new Posting(entity, flags, (flags & PROBES) == 0 ? 0 : in.fixed32());
+      return new Posting(entity, flags, in.fixed24(), (flags & PROBES) == 0 ? 0 : in.fixed32());
     }
 
     News news() {
@@ -60,6 +63,10 @@ record Postings(Context context, Mail mail, long entity, long host) {
     /** Whether it looks for candidates in a block of so many. */
     boolean probes(long holders) {
       return (flags & (holders <= RARE ? PROBES : INSISTS)) != 0;
+    }
+
+    int mismatches(Posting other) {
+      return Signature.mismatches(signature, other.signature);
     }
 
     int rank() {
@@ -127,7 +134,7 @@ record Postings(Context context, Mail mail, long entity, long host) {
   private void post(long key, News news, int probes, int rank) {
     if (context.settings().placement() == Settings.Placement.EDGES) {
       ByteWriter out = mail.post(Channels.POSTINGS, key).key(entity);
-      out.varint(news.ordinal() | probes | rank << FLAGS);
+      out.varint(news.ordinal() | probes | rank << FLAGS).fixed(signature, Signature.BYTES);
       if (probes != 0) {
         out.fixed32(Long.hashCode(host));
       }

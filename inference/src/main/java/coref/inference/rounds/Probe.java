@@ -7,7 +7,7 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
 import coref.model.Hashes;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,12 +72,11 @@ record Probe(Context context, boolean pairing) implements Stage {
     int pairs = 0;
     for (Posting mention : mentions) {
       int[] places = others(key, block, mention);
-      long[] hosts = new long[places.length];
-      Arrays.setAll(hosts, i -> block.listed().get(places[i]).entity());
-      if (hosts.length > 0) {
-        new Pair(key, block.holders() + 1, hosts).send(mention.entity(), mail);
+      List<Posting> hosts = new ArrayList<>(places.length);
+      for (int place : places) {
+        hosts.add(block.listed().get(place));
       }
-      pairs += hosts.length;
+      pairs += send(key, block.holders() + 1, mention, hosts, mail);
     }
     return pairs;
   }
@@ -85,7 +84,7 @@ record Probe(Context context, boolean pairing) implements Stage {
   /** Returns how many pairs it made. */
   private int pair(long key, Block block, int prober, Mail mail) {
     Posting ours = block.listed().get(prober);
-    LongArrayList hosts = new LongArrayList(Math.min(prober + 1, Block.CAP));
+    List<Posting> hosts = new ArrayList<>(Math.min(prober + 1, Block.CAP));
     int visitors = 0;
     for (int other : others(key, block, ours)) {
       Posting theirs = block.listed().get(other);
@@ -94,17 +93,27 @@ record Probe(Context context, boolean pairing) implements Stage {
         continue;
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
-        hosts.add(theirs.entity());
+        hosts.add(theirs);
       } else if (!probes || block.holders() > Block.CAP) {
         // In a small block two probers are paired once, by the later.
-        new Pair(key, block.holders(), new long[] {ours.entity()}).send(theirs.entity(), mail);
-        visitors++;
+        visitors += send(key, block.holders(), theirs, List.of(ours), mail);
       }
     }
-    if (!hosts.isEmpty()) {
-      new Pair(key, block.holders(), hosts.toLongArray()).send(ours.entity(), mail);
+    return visitors + send(key, block.holders(), ours, hosts, mail);
+  }
+
+  /** Tells the visitor of the hosts. Returns how many they are. */
+  private static int send(long key, long holders, Posting visitor, List<Posting> hosts, Mail mail) {
+    long[] candidates = new long[hosts.size()];
+    byte[] mismatches = new byte[hosts.size()];
+    for (int i = 0; i < candidates.length; i++) {
+      candidates[i] = hosts.get(i).entity();
+      mismatches[i] = (byte) visitor.mismatches(hosts.get(i));
     }
-    return hosts.size() + visitors;
+    if (candidates.length > 0) {
+      new Pair(key, holders, candidates, mismatches).send(visitor.entity(), mail);
+    }
+    return candidates.length;
   }
 
   /** The places in the block that the prober looks at. */

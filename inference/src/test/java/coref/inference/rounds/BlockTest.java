@@ -11,19 +11,19 @@ final class BlockTest {
   private static final long SHORT_ID = Ids.mint(Long.MAX_VALUE, 1, id -> true);
 
   @Test
-  void aKeyOfOneSmallEntityTakesFiveBytes() {
-    assertThat(new Block(1, List.of(Posting.stored(SHORT_ID, 0))).toRow())
-        .hasSizeLessThanOrEqualTo(5);
+  void aKeyOfOneSmallEntityTakesEightBytes() {
+    assertThat(new Block(1, List.of(Posting.stored(SHORT_ID, 0, 0xABCDEF))).toRow())
+        .hasSizeLessThanOrEqualTo(8);
   }
 
   @Test
-  void aRowKeepsIdsOfAnyLengthTheirRanksAndTheUnlistedHolders() {
+  void aRowKeepsIdsOfAnyLengthTheirRanksAndSignaturesAndTheUnlistedHolders() {
     List<Posting> listed =
         List.of(
-            Posting.stored(Long.MAX_VALUE, 7),
-            Posting.stored(SHORT_ID, 1),
-            Posting.stored(0, 0),
-            Posting.stored(1, 0));
+            Posting.stored(Long.MAX_VALUE, 7, 0xFFFFFF),
+            Posting.stored(SHORT_ID, 1, 0x800001),
+            Posting.stored(0, 0, 0),
+            Posting.stored(1, 0, 5));
     for (Block block :
         List.of(new Block(4, listed), new Block(1_000_000, listed), new Block(3, List.of()))) {
       assertThat(Block.of(block.toRow(), List.of())).isEqualTo(block);

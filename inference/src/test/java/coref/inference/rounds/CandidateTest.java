@@ -29,6 +29,23 @@ final class CandidateTest {
   }
 
   @Test
+  void eachMismatchOfSignaturesTakesMoreVotes() {
+    List<Pair> pairs = new ArrayList<>();
+    pairs.add(new Pair(0, 6, new long[] {1, 2}, new byte[] {0, 1}));
+    pairs.add(new Pair(1, 2, new long[] {3, 4, 5}, new byte[] {1, 2, 2}));
+    pairs.add(new Pair(2, 3, new long[] {5}, new byte[] {2}));
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(5L, 3L, 1L);
+  }
+
+  @Test
+  void anOutdatedSignatureUnderOneKeyDoesNotCount() {
+    List<Pair> pairs = new ArrayList<>();
+    pairs.add(new Pair(0, 6, new long[] {1}, new byte[] {0}));
+    pairs.add(new Pair(1, 7, new long[] {1}, new byte[] {4}));
+    assertThat(Candidate.best(pairs)).hasSize(1);
+  }
+
+  @Test
   void oneRareKeyIsEnoughBesideACandidateThatSharesMany() {
     List<Pair> pairs = new ArrayList<>();
     for (long key = 0; key < 8; key++) {
