@@ -32,6 +32,7 @@ final class EpochShard implements Shard {
   private final List<Layer> written;
   private final LayerStack beneath;
   private final TableBuffer[] buffers = new TableBuffer[Table.MAX_TABLES];
+  private final LayerStack.Reader[] readers = new LayerStack.Reader[Table.MAX_TABLES];
   private long cleared;
 
   EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier, MemoryBudget budget) {
@@ -89,7 +90,14 @@ final class EpochShard implements Shard {
     if (row != null) {
       return Layer.isTombstone(row) ? null : row;
     }
-    return isCleared(table) ? null : beneath.get(table, key);
+    return isCleared(table) ? null : readerOf(table).get(key);
+  }
+
+  private LayerStack.Reader readerOf(Table table) {
+    if (readers[table.id()] == null) {
+      readers[table.id()] = beneath.reader(table);
+    }
+    return readers[table.id()];
   }
 
   @Override

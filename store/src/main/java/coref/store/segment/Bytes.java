@@ -1,34 +1,38 @@
 package coref.store.segment;
 
-import java.util.Arrays;
-
 /** The bytes of a segment, in the heap or in a file. Thread-safe. */
 interface Bytes {
   long length();
 
   /**
-   * A copy in the heap, which cannot change between being checked and being used.
+   * Fills the start of the target. A copy cannot change between being checked and being used.
    *
-   * @throws CorruptSegmentException if they cannot be read
+   * @throws CorruptSegmentException if the bytes cannot be read
    */
-  byte[] copy(long from, int count);
+  void read(long from, int count, byte[] target);
 
-  /** Some of the bytes, and the offset of the first. Nobody may change them. */
-  record Window(byte[] bytes, long from) {
-    static final Window NONE = new Window(new byte[0], 0);
+  default byte[] copy(long from, int count) {
+    requireWithin(from, count);
+    byte[] copy = new byte[count];
+    read(from, count, copy);
+    return copy;
+  }
 
-    long end() {
-      return from + bytes.length;
-    }
+  /** The bytes from offset {@code from} up to {@code end}, at the start of an array. */
+  record Window(byte[] bytes, long from, long end) {
+    static final Window NONE = new Window(new byte[0], 0, 0);
 
-    boolean holds(long start, long end) {
-      return from <= start && end <= end();
+    boolean holds(long start, long stop) {
+      return from <= start && stop <= end;
     }
   }
 
-  /** At least these bytes. */
-  default Window window(long from, int count) {
-    return new Window(copy(from, count), from);
+  /** At least these bytes. It may overwrite the array of {@code unused}, an earlier window. */
+  default Window window(long from, int count, Window unused) {
+    requireWithin(from, count);
+    byte[] target = count <= unused.bytes.length ? unused.bytes : new byte[count];
+    read(from, count, target);
+    return new Window(target, from, from + count);
   }
 
   static Bytes wrap(byte[] bytes) {
@@ -39,15 +43,15 @@ interface Bytes {
       }
 
       @Override
-      public byte[] copy(long from, int count) {
+      public void read(long from, int count, byte[] target) {
         requireWithin(from, count);
-        return Arrays.copyOfRange(bytes, (int) from, (int) from + count);
+        System.arraycopy(bytes, (int) from, target, 0, count);
       }
 
       @Override
-      public Window window(long from, int count) {
+      public Window window(long from, int count, Window unused) {
         requireWithin(from, count);
-        return new Window(bytes, 0);
+        return new Window(bytes, 0, bytes.length);
       }
     };
   }

@@ -59,11 +59,11 @@ final class FileBytes implements Bytes {
   }
 
   @Override
-  public byte[] copy(long from, int count) {
-    requireWithin(from, count);
-    byte[] copy = new byte[count];
-    fill(copy, count, from);
-    return copy;
+  public void read(long from, int count, byte[] target) {
+    for (int done = 0; done < count; ) {
+      done +=
+          read(ByteBuffer.wrap(target, done, Math.min(count - done, MOST_AT_ONCE)), from + done);
+    }
   }
 
   /** Of the whole file. */
@@ -72,17 +72,10 @@ final class FileBytes implements Bytes {
     byte[] buffer = new byte[MOST_AT_ONCE];
     for (long from = 0; from < length; from += buffer.length) {
       int count = (int) Math.min(buffer.length, length - from);
-      fill(buffer, count, from);
+      read(from, count, buffer);
       crc.update(buffer, 0, count);
     }
     return (int) crc.getValue();
-  }
-
-  private void fill(byte[] target, int count, long from) {
-    for (int done = 0; done < count; ) {
-      done +=
-          read(ByteBuffer.wrap(target, done, Math.min(count - done, MOST_AT_ONCE)), from + done);
-    }
   }
 
   private int read(ByteBuffer target, long from) {

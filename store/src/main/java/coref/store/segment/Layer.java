@@ -37,6 +37,17 @@ public interface Layer {
   /** Null if this layer does not mention the key. */
   Row get(int table, long key);
 
+  /** For one thread's many look-ups in the table. */
+  default Seeker seeker(int table) {
+    return key -> get(table, key);
+  }
+
+  /** Looks keys up, fastest in ascending order. It is of no further use once it has thrown. */
+  interface Seeker {
+    /** Null if the layer does not mention the key. The row is valid until the next call. */
+    Row get(long key);
+  }
+
   /**
    * Streams the key's row through the parser, if it is stored whole and is {@linkplain
    * LargeRow#MIN_BYTES large}. Otherwise null, and {@link #get} has the answer.

@@ -3,15 +3,19 @@ package coref.store.segment;
 import coref.inference.stage.Rows;
 import coref.inference.stage.Table;
 import coref.model.ChunkReader;
+import coref.store.segment.Layer.Seeker;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Layers read as one: the newest that mentions a key decides. Thread-safe if the layers are.
@@ -101,7 +105,11 @@ public final class LayerStack implements Rows {
 
   @Override
   public byte[] get(Table table, long key) {
-    Assembled found = assemble(table, key);
+    if (key < 0) {
+      return null;
+    }
+    Layer[] column = layersOf(table, key);
+    Assembled found = assemble(key, column.length, i -> column[i].get(table.id(), key));
     return found == null ? null : found.row;
   }
 
@@ -124,14 +132,57 @@ public final class LayerStack implements Rows {
   /** A row, and the patch that went into it, or null if it is stored whole. */
   record Assembled(byte[] row, byte[] patch) {}
 
-  /** Null if there is no row. */
-  Assembled assemble(Table table, long key) {
-    if (key < 0) {
-      return null;
+  /** For one thread's many look-ups in the table, fastest in ascending order. */
+  public Reader reader(Table table) {
+    return new Reader(table);
+  }
+
+  /** Keeps its position in each layer, so most of them cost a look-up only a probe of a filter. */
+  public final class Reader {
+    private final Table table;
+    private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
+    private final Seeker[][] byStretch = new Seeker[stretches.length][];
+    private int stretch;
+
+    private Reader(Table table) {
+      this.table = table;
     }
+
+    /** The row, or null. */
+    public byte[] get(long key) {
+      Assembled found = assemble(key);
+      return found == null ? null : found.row;
+    }
+
+    /** Null if there is no row. */
+    Assembled assemble(long key) {
+      if (key < 0) {
+        return null;
+      }
+      Seeker[] column = seekersOf(key);
+      return LayerStack.assemble(key, column.length, i -> column[i].get(key));
+    }
+
+    private Seeker[] seekersOf(long key) {
+      int next = stretch + 1;
+      if (key < stretches[stretch] || (next < stretches.length && key >= stretches[next])) {
+        stretch = stretchOf(key);
+      }
+      if (byStretch[stretch] == null) {
+        byStretch[stretch] =
+            Arrays.stream(layersOf(table, key))
+                .map(layer -> seekers.computeIfAbsent(layer, absent -> layer.seeker(table.id())))
+                .toArray(Seeker[]::new);
+      }
+      return byStretch[stretch];
+    }
+  }
+
+  /** From what each layer says of the key, newest first. Null if there is no row. */
+  private static Assembled assemble(long key, int layers, IntFunction<Row> rowOfLayer) {
     byte[] patch = null;
-    for (Layer layer : layersOf(table, key)) {
-      Row found = layer.get(table.id(), key);
+    for (int i = 0; i < layers; i++) {
+      Row found = rowOfLayer.apply(i);
       if (found != null) {
         if (!found.isPatch()) {
           byte[] row = Patch.apply(found.row(), patch);
@@ -190,7 +241,7 @@ public final class LayerStack implements Rows {
         boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
         RowCursor rows = cursor(table, first, last, hidesOlder);
         boolean patched = hidesOlder && !table.kind().isText();
-        writer.write(table, patched ? new Patching(table, rows, older) : rows);
+        writer.write(table, patched ? new Patching(rows, older.reader(table)) : rows);
       }
     }
   }

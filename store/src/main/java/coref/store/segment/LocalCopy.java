@@ -83,8 +83,8 @@ final class LocalCopy implements Bytes {
   }
 
   @Override
-  public byte[] copy(long from, int count) {
-    return file.copy(from, count);
+  public void read(long from, int count, byte[] target) {
+    file.read(from, count, target);
   }
 
   /** Reads, and if that meets corruption, reads again from a fresh copy. */

@@ -1,7 +1,5 @@
 package coref.store.segment;
 
-import coref.inference.stage.Table;
-
 /** The rows of a new segment, each as a patch on the layers beneath it where that pays. */
 final class Patching implements RowCursor {
   /**
@@ -13,14 +11,12 @@ final class Patching implements RowCursor {
 
   private static final int MAX_STEPS = 7;
 
-  private final Table table;
   private final RowCursor rows;
-  private final LayerStack beneath;
+  private final LayerStack.Reader beneath;
   private byte[] row;
   private boolean patch;
 
-  Patching(Table table, RowCursor rows, LayerStack beneath) {
-    this.table = table;
+  Patching(RowCursor rows, LayerStack.Reader beneath) {
     this.rows = rows;
     this.beneath = beneath;
   }
@@ -33,7 +29,7 @@ final class Patching implements RowCursor {
     row = rows.row();
     patch = rows.isPatch();
     if (!patch && row.length > MIN_SAVING && row.length < LargeRow.MIN_BYTES) {
-      tryPatch(beneath.assemble(table, rows.key()));
+      tryPatch(beneath.assemble(rows.key()));
     }
     return true;
   }

@@ -22,7 +22,13 @@ final class RowBlock implements Row {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
+  private final int start;
   private final int end;
+  private final long before;
+
+  /** The key of the row before the present one. */
+  private long passed;
+
   private long key;
   private int rowStart;
   private int rowEnd;
@@ -32,6 +38,9 @@ final class RowBlock implements Row {
   /** The block in this part of the bytes, whose keys all come after {@code before}. */
   RowBlock(byte[] bytes, int start, int end, long before) {
     this.bytes = bytes;
+    this.start = start;
+    this.before = before;
+    this.passed = before;
     this.rowEnd = start;
     this.end = end;
     this.key = before;
@@ -66,9 +75,18 @@ final class RowBlock implements Row {
     return (int) crc.getValue();
   }
 
-  /** Another reader of the rows that are left. */
-  RowBlock copy() {
-    return new RowBlock(bytes, rowEnd, end, key);
+  /** Moves to the first row at or after the key, which must not lie after the block's last. */
+  void seek(long sought) {
+    if (sought <= passed) {
+      rowEnd = start;
+      key = before;
+      passed = before;
+    }
+    while (key < sought) {
+      if (!next()) {
+        throw new CorruptSegmentException("a block ends before its last key");
+      }
+    }
   }
 
   boolean next() {
@@ -76,6 +94,7 @@ final class RowBlock implements Row {
       return false;
     }
     rowStart = rowEnd;
+    passed = key;
     long gap = varint();
     key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
     int size = size();

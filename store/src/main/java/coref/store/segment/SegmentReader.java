@@ -91,6 +91,11 @@ public final class SegmentReader implements Layer {
   }
 
   @Override
+  public Seeker seeker(int table) {
+    return readers[table] == null ? key -> null : readers[table].seeker();
+  }
+
+  @Override
   public <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
     return readers[table] == null ? null : readers[table].parseIfLarge(key, parser);
   }

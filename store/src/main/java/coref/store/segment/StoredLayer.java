@@ -37,6 +37,27 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   }
 
   @Override
+  public Seeker seeker(int table) {
+    return new Seeker() {
+      private Seeker rows = open();
+
+      private Seeker open() {
+        return copy.read(reader -> reader.seeker(table));
+      }
+
+      @Override
+      public Row get(long key) {
+        try {
+          return rows.get(key);
+        } catch (CorruptSegmentException e) {
+          rows = open();
+          return StoredLayer.this.get(table, key);
+        }
+      }
+    };
+  }
+
+  @Override
   public <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
     return copy.read(reader -> reader.parseIfLarge(table, key, parser));
   }

@@ -4,8 +4,8 @@ import coref.model.ChunkReader;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /**
@@ -31,40 +31,12 @@ final class TableReader {
   private volatile SoftReference<TableIndex> loaded = new SoftReference<>(null);
 
   /**
-   * Stages look keys up in ascending order, and a day's are a few blocks apart, so the next is
-   * often in what was read for the last. Weak, since a node has thousands of tables.
+   * The seeker of the last read, unless another thread has taken it. The next read is often close
+   * by. Weak, since a node has thousands of tables.
    */
-  private volatile WeakReference<Place> recent = new WeakReference<>(Place.NONE);
+  private final AtomicReference<WeakReference<BlockSeeker>> idle = new AtomicReference<>();
 
-  /** A block before its first row, and the stored bytes that it came from. */
-  private static final class Place {
-    static final Place NONE = new Place(Window.NONE, 0, null);
-
-    final Window window;
-    final int number;
-    final RowBlock start;
-
-    /** Where the last look-up in it stopped. Nobody moves that on. */
-    volatile RowBlock reached;
-
-    Place(Window window, int number, RowBlock start) {
-      this.window = window;
-      this.number = number;
-      this.start = start;
-    }
-
-    Row find(long key) {
-      RowBlock last = reached;
-      RowBlock block = (last != null && last.key() < key ? last : start).copy();
-      while (block.next()) {
-        if (block.key() >= key) {
-          reached = block;
-          return block.key() == key ? block : null;
-        }
-      }
-      return null;
-    }
-  }
+  private record CopiedRow(byte[] row, boolean isPatch) implements Row {}
 
   TableReader(Bytes bytes, TableHeader header) {
     this.bytes = bytes;
@@ -74,18 +46,18 @@ final class TableReader {
   }
 
   Row get(long key) {
-    if (key < header.firstKey() || key > header.lastKey()) {
+    if (key < header.firstKey() || key > header.lastKey() || !index().filter().mayHold(key)) {
       return null;
     }
-    TableIndex index = index();
-    if (!index.filter().mayHold(key)) {
-      return null;
-    }
-    int number = index.find(key);
-    // A false positive of the filter must not load another key's large row.
-    return isLarge(index, number) && index.lastKey(number) != key
-        ? null
-        : lookUp(index, number).find(key);
+    BlockSeeker seeker = borrow();
+    Row found = seeker.read(key);
+    Row copied = found == null ? null : new CopiedRow(found.row(), found.isPatch());
+    giveBack(seeker);
+    return copied;
+  }
+
+  Layer.Seeker seeker() {
+    return new BlockSeeker();
   }
 
   <T> T parseIfLarge(long key, Function<ChunkReader, T> parser) {
@@ -141,33 +113,72 @@ final class TableReader {
     return index;
   }
 
-  private Place lookUp(TableIndex index, int number) {
-    Place last = Objects.requireNonNullElse(recent.get(), Place.NONE);
-    if (last.number == number) {
-      return last;
-    }
-    try {
-      Place place = move(last, index, number, header.index());
-      recent = new WeakReference<>(place);
-      return place;
-    } catch (CorruptSegmentException e) {
-      // The read will be repeated on a fresh copy.
-      recent.clear();
-      throw e;
-    }
+  private BlockSeeker borrow() {
+    WeakReference<BlockSeeker> reference = idle.getAndSet(null);
+    BlockSeeker seeker = reference == null ? null : reference.get();
+    return seeker == null ? new BlockSeeker() : seeker;
   }
 
-  /** Goes to a block, and reads ahead no further than {@code limit}. */
-  private Place move(Place last, TableIndex index, int number, long limit) {
-    long start = index.end(number - 1);
-    long end = index.end(number);
-    Window window = last.window;
-    if (!window.holds(start, end)) {
-      boolean close = window.from() <= start && start < window.end() + CLOSE;
-      long ahead = close ? Math.min(MOST_READ_AHEAD, (long) GROWTH * window.bytes().length) : 0;
-      window = bytes.window(start, (int) (Math.max(end, Math.min(limit, start + ahead)) - start));
+  /** Not after a failure: the read will be repeated on a fresh copy of the file. */
+  private void giveBack(BlockSeeker seeker) {
+    idle.set(new WeakReference<>(seeker));
+  }
+
+  /** One thread's position in the table, with a buffer that each read of the file reuses. */
+  private final class BlockSeeker implements Layer.Seeker {
+    private final long firstKey = header.firstKey();
+    private final long lastKey = header.lastKey();
+    private final TableIndex index = index();
+    private final KeyFilter filter = index.filter();
+    private Window window = Window.NONE;
+
+    /** The number of {@link #block}, or 0 if there is none. */
+    private int number;
+
+    private RowBlock block;
+
+    @Override
+    public Row get(long key) {
+      return key < firstKey || key > lastKey || !filter.mayHold(key) ? null : read(key);
     }
-    return new Place(window, number, open(index, number, window));
+
+    Row read(long key) {
+      int wanted = blockOf(key);
+      // A false positive of the filter must not load another key's large row.
+      if (isLarge(index, wanted) && index.lastKey(wanted) != key) {
+        return null;
+      }
+      RowBlock rows = moveTo(wanted, header.index());
+      rows.seek(key);
+      return rows.key() == key ? rows : null;
+    }
+
+    int blockOf(long key) {
+      boolean same = number > 0 && index.lastKey(number - 1) < key && key <= index.lastKey(number);
+      return same ? number : index.find(key);
+    }
+
+    /** Goes to a block, and reads ahead no further than {@code limit}. */
+    RowBlock moveTo(int wanted, long limit) {
+      if (wanted == number) {
+        return block;
+      }
+      long start = index.end(wanted - 1);
+      long end = index.end(wanted);
+      if (end - start > MOST_READ_AHEAD) {
+        // Not kept, so that a seeker stays small.
+        return open(index, wanted, bytes.window(start, (int) (end - start), Window.NONE));
+      }
+      if (!window.holds(start, end)) {
+        boolean close = window.from() <= start && start < window.end() + CLOSE;
+        long ahead = close ? Math.min(MOST_READ_AHEAD, GROWTH * (window.end() - window.from())) : 0;
+        long stop = Math.max(end, Math.min(limit, start + ahead));
+        window = bytes.window(start, (int) (stop - start), window);
+      }
+      block = open(index, wanted, window);
+      number = wanted;
+      return block;
+    }
   }
 
   private RowBlock open(TableIndex index, int number, Window window) {
@@ -189,10 +200,11 @@ final class TableReader {
   private final class Cursor implements RowCursor {
     private final long first;
     private final long last;
-    private TableIndex index;
+    private BlockSeeker seeker;
+    private int number;
     private int finalBlock;
-    private Place place;
     private RowBlock block;
+    private boolean ended;
 
     Cursor(long first, long last) {
       this.first = first;
@@ -201,22 +213,39 @@ final class TableReader {
 
     @Override
     public boolean next() {
-      if (block == null) {
-        if (first > last || lacksGroup()) {
-          return false;
+      if (!ended && !(seeker == null ? begin() : step())) {
+        ended = true;
+        if (seeker != null) {
+          giveBack(seeker);
         }
-        index = index();
-        finalBlock = index.find(last);
-        enter(lookUp(index, index.find(first)));
-      } else if (block.key() >= last) {
+      }
+      return !ended;
+    }
+
+    private boolean begin() {
+      if (first > last || lacksGroup()) {
         return false;
       }
-      do {
-        if (!block.next()) {
-          enterNext();
-          block.next();
+      seeker = borrow();
+      finalBlock = seeker.blockOf(last);
+      number = seeker.blockOf(first);
+      block = seeker.moveTo(number, header.index());
+      block.seek(first);
+      return block.key() <= last;
+    }
+
+    private boolean step() {
+      if (block.key() >= last) {
+        return false;
+      }
+      if (!block.next()) {
+        if (number >= finalBlock) {
+          throw new CorruptSegmentException(header.table().name() + " ends before its last key");
         }
-      } while (block.key() < first);
+        long before = block.key();
+        block = seeker.moveTo(++number, seeker.index.end(finalBlock));
+        block.seek(before + 1);
+      }
       return block.key() <= last;
     }
 
@@ -224,18 +253,6 @@ final class TableReader {
       return header.table().kind().isGrouped()
           && KeyFilter.inOneGroup(first, last)
           && !index().filter().mayHoldGroupOf(first);
-    }
-
-    private void enterNext() {
-      if (place.number >= finalBlock) {
-        throw new CorruptSegmentException(header.table().name() + " ends before its last key");
-      }
-      enter(move(place, index, place.number + 1, index.end(finalBlock)));
-    }
-
-    private void enter(Place next) {
-      place = next;
-      block = next.start.copy();
     }
 
     @Override

@@ -137,6 +137,20 @@ final class SegmentFolderTest {
   }
 
   @Test
+  void aStageReadsOnThroughAFileThatWentBad() throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      LayerStack.Reader reader = new LayerStack(view.layers()).reader(PACKED);
+      assertThat(reader.get(0)).containsExactly(0);
+      overwriteTheMiddle();
+      for (long key = 0; key < ROWS; key++) {
+        assertThat(reader.get(key)).containsExactly((byte) key);
+        assertThat(reader.get(key / 2)).containsExactly((byte) (key / 2));
+      }
+    }
+    assertThat(blobs.fetches).hasValue(1);
+  }
+
+  @Test
   void aFileThatGoesBadWhileOpenIsFetchedOnceUnderItsReaders() throws IOException {
     folder.open(stack).close();
     overwriteTheMiddle();
