@@ -25,6 +25,15 @@ public final class DiskReserve {
   /** What a mention takes until its epoch is old, with its share of the compaction. */
   private static final long BYTES_PER_MENTION = 10 << 10;
 
+  /**
+   * What a mention takes in a bulk load, beyond the log: three copies of its rows, written once and
+   * not compacted.
+   */
+  private static final long BULK_BYTES_PER_MENTION = 1536;
+
+  /** The messages of one pass, which are deleted before the next. */
+  private static final long PASS_BYTES_PER_MENTION = 3 << 10;
+
   private DiskReserve() {}
 
   /** How many bytes epochs can write to the folder's disk. */
@@ -35,6 +44,12 @@ public final class DiskReserve {
   /** How many mentions may wait for an epoch, for each node that has this {@link #room}. */
   public static long mentionsThatFit(long room) {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
+  }
+
+  /** The same for a bulk load, whose passes take so many mentions for each node. */
+  public static long bulkMentionsThatFit(long room, long passMentions) {
+    long spare = room - COMPACTION_BYTES - passMentions * PASS_BYTES_PER_MENTION;
+    return Math.max(0, spare) / BULK_BYTES_PER_MENTION;
   }
 
   /** Fails unless so many bytes can be written to the folder and leave the reserve. */

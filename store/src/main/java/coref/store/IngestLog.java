@@ -12,6 +12,15 @@ public interface IngestLog {
     /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
     CompletableFuture<Void> append(Batch batch);
 
+    /**
+     * Appends one batch for each of the {@link NamePartitioner}'s partitions. A log whose epochs
+     * are taken in passes gives each an entry of its partition.
+     */
+    default CompletableFuture<Void> appendPartitions(List<Batch> batches) {
+      return CompletableFuture.allOf(
+          batches.stream().map(this::append).toArray(CompletableFuture[]::new));
+    }
+
     /** How many of the mentions appended here the cut does not hold. */
     long backlog(Cut published);
 
@@ -27,8 +36,15 @@ public interface IngestLog {
   /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
   void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
 
+  /** Reads these entries of a stream, in order. */
+  default void read(long stream, long[] entries, Consumer<Batch> consumer) throws IOException {
+    for (long entry : entries) {
+      read(stream, entry, entry + 1, consumer);
+    }
+  }
+
   /**
-   * The same, but it passes over the entries that no running node has. It fails if a node that is
+   * Reads a range, but passes over the entries that no running node has. It fails if a node that is
    * down may have such an entry, unless that is one of {@code goneNodes}.
    */
   default void readSurvivors(

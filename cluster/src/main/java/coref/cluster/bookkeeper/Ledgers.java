@@ -14,6 +14,8 @@ import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +25,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.BKException;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerEntries;
-import org.apache.bookkeeper.client.api.LedgerEntry;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -181,20 +183,34 @@ public final class Ledgers implements AutoCloseable {
   /** Reads entries that are known to be written, each from any bookie that has it intact. */
   public void read(ReadHandle ledger, long first, long end, EntryConsumer consumer)
       throws IOException {
-    for (long from = first; from < end; from += READ_AT_ONCE) {
-      try (LedgerEntries entries = readOrReport(ledger, from, Math.min(from + READ_AT_ONCE, end))) {
-        for (LedgerEntry entry : entries) {
-          consumer.accept(entry.getEntryBytes());
-        }
+    read(ledger, LongStream.range(first, end).toArray(), consumer);
+  }
+
+  /** The same for entries that need not be consecutive. */
+  public void read(ReadHandle ledger, long[] entries, EntryConsumer consumer) throws IOException {
+    Deque<CompletableFuture<byte[]>> reading = new ArrayDeque<>();
+    int asked = 0;
+    for (long entry : entries) {
+      while (asked < entries.length && reading.size() < READ_AT_ONCE) {
+        long next = entries[asked++];
+        reading.add(ledger.readUnconfirmedAsync(next, next).thenApply(Ledgers::bytesOfOnly));
       }
+      consumer.accept(awaitOrReport(reading.remove(), ledger, entry));
     }
   }
 
-  private LedgerEntries readOrReport(ReadHandle ledger, long first, long end) throws IOException {
+  private static byte[] bytesOfOnly(LedgerEntries entries) {
+    try (entries) {
+      return entries.iterator().next().getEntryBytes();
+    }
+  }
+
+  private byte[] awaitOrReport(CompletableFuture<byte[]> read, ReadHandle ledger, long entry)
+      throws IOException {
     try {
-      return await(ledger.readUnconfirmedAsync(first, end - 1));
+      return await(read);
     } catch (IOException e) {
-      UnreadableLedgers.report(zooKeeper, ledger.getId(), first);
+      UnreadableLedgers.report(zooKeeper, ledger.getId(), entry);
       throw e;
     }
   }

@@ -60,6 +60,10 @@ public record NodeConfig(
               .formatted(seeds, COPIES, COPIES));
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
+    if (!settings.getOrDefault("bulk-load", "off").matches("on|off")) {
+      throw new BadInputException(
+          "bulk-load is \"%s\"; expected \"on\" or \"off\".".formatted(settings.get("bulk-load")));
+    }
     seeds = List.copyOf(seeds);
     settings = Map.copyOf(settings);
   }
@@ -114,6 +118,11 @@ public record NodeConfig(
   /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
   public long backlogPerShard() {
     return setting("backlog").map(Long::parseLong).orElse(50_000L);
+  }
+
+  /** Whether a new cluster takes as many mentions as its disks allow, to resolve them by name. */
+  public boolean bulkLoad() {
+    return setting("bulk-load").equals(Optional.of("on"));
   }
 
   /**

@@ -11,6 +11,7 @@ import coref.store.Batch;
 import coref.store.Cut;
 import coref.store.Cut.Position;
 import coref.store.IngestLog;
+import coref.store.NamePartitioner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +47,17 @@ final class LedgerAppender implements IngestLog.Appender {
 
   private static final long IDLE_SECONDS = 10;
 
-  private record Append(Batch batch, CompletableFuture<Void> done) {}
+  /** One batch, or one for each partition. */
+  private record Append(List<Batch> batches, CompletableFuture<Void> done) {
+    int bytes() {
+      return batches.stream().mapToInt(batch -> batch.bytes().length).sum();
+    }
+
+    /** Each is returned once for as many consecutive entries as there are batches. */
+    Batch batchFor(long stream, long entry) {
+      return batches.get(batches.size() == 1 ? 0 : NamePartitioner.partitionOf(stream, entry));
+    }
+  }
 
   private final LazyLedgers ledgers;
   private final BlockingQueue<Append> waiting = new LinkedBlockingQueue<>();
@@ -68,7 +79,20 @@ final class LedgerAppender implements IngestLog.Appender {
 
   @Override
   public CompletableFuture<Void> append(Batch batch) {
-    Append append = new Append(batch, new CompletableFuture<>());
+    return enqueue(List.of(batch));
+  }
+
+  @Override
+  public CompletableFuture<Void> appendPartitions(List<Batch> batches) {
+    if (batches.size() != NamePartitioner.PARTITIONS) {
+      throw new IllegalArgumentException(
+          batches.size() + " batches are not one for each partition");
+    }
+    return enqueue(batches);
+  }
+
+  private CompletableFuture<Void> enqueue(List<Batch> batches) {
+    Append append = new Append(batches, new CompletableFuture<>());
     waiting.add(append);
     if (closed) {
       failWaiting(new IOException("The gateway is stopping"));
@@ -106,10 +130,10 @@ final class LedgerAppender implements IngestLog.Appender {
 
   private List<Append> group(Append first) {
     List<Append> group = new ArrayList<>(List.of(first));
-    int bytes = first.batch().bytes().length;
+    int bytes = first.bytes();
     for (Append next; bytes < groupBytes && (next = waiting.poll()) != null; ) {
       group.add(next);
-      bytes += next.batch().bytes().length;
+      bytes += next.bytes();
     }
     return group;
   }
@@ -154,8 +178,11 @@ final class LedgerAppender implements IngestLog.Appender {
     long mentions = stream.position().mentions();
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (Append append : group) {
-      writes.add(ledger.writeAsync(entries++, LedgerLog.encode(append.batch())));
-      mentions += append.batch().mentions();
+      for (long end = entries + append.batches().size(); entries < end; entries++) {
+        Batch batch = append.batchFor(stream.id(), entries);
+        writes.add(ledger.writeAsync(entries, LedgerLog.encode(batch)));
+        mentions += batch.mentions();
+      }
     }
     for (CompletableFuture<Long> write : writes) {
       await(write, deadline);

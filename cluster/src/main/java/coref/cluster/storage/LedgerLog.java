@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
 /** The ingest log: each stream's entries are in a ledger, and its length is in {@link Streams}. */
@@ -70,10 +71,15 @@ final class LedgerLog implements IngestLog {
 
   @Override
   public void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException {
-    if (first < end) {
+    read(stream, LongStream.range(first, end).toArray(), consumer);
+  }
+
+  @Override
+  public void read(long stream, long[] entries, Consumer<Batch> consumer) throws IOException {
+    if (entries.length > 0) {
       ReadHandle ledger = ledgers.get().open(stream);
       try {
-        ledgers.get().read(ledger, first, end, entry -> consumer.accept(decode(entry)));
+        ledgers.get().read(ledger, entries, entry -> consumer.accept(decode(entry)));
       } finally {
         var unused = ledger.closeAsync();
       }

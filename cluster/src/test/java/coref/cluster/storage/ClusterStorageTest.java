@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import static coref.store.NamePartitioner.PARTITIONS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,7 @@ import coref.store.EpochPointer;
 import coref.store.EpochPointer.DeposedException;
 import coref.store.IngestLog;
 import coref.store.Manifest;
+import coref.store.NamePartitioner;
 import coref.store.Storage;
 import coref.store.Storage.Unreadable;
 import coref.store.StorageContract;
@@ -29,12 +31,15 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
@@ -98,6 +103,29 @@ class ClusterStorageTest extends StorageContract {
   static Manifest after(Manifest base) {
     return new Manifest(
         base.epoch() + 1, 0, base.cut(), base.resolution(), base.segments(), base.report());
+  }
+
+  @Test
+  void eachPartitionGetsAnEntryOfItsOwnNumberWhateverCameBefore() throws Exception {
+    IngestLog log = rig.storage(1).log();
+    Cut before = Rig.retry(() -> log.cut(Cut.EMPTY));
+    try (IngestLog.Appender appender = log.appender()) {
+      for (int i = 0; i < 2; i++) {
+        appender.append(batch("alone")).get();
+        var batches = IntStream.range(0, PARTITIONS).mapToObj(number -> batch("p" + number));
+        appender.appendPartitions(batches.toList()).get();
+      }
+    }
+    List<String> ids = new ArrayList<>();
+    for (var stream : log.cut(before).streams().entrySet()) {
+      long[] entries =
+          LongStream.range(before.of(stream.getKey()).entries(), stream.getValue().entries())
+              .filter(entry -> NamePartitioner.partitionOf(stream.getKey(), entry) == 5)
+              .toArray();
+      log.read(stream.getKey(), entries, read -> read.forEach(one -> ids.add(one.id()), null));
+    }
+    ids.removeIf("alone"::equals);
+    assertThat(ids).containsExactly("p5", "p5");
   }
 
   @Test

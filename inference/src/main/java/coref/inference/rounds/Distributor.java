@@ -5,6 +5,7 @@ import coref.inference.rounds.Context.Mode;
 import coref.inference.rounds.CountBearers.Watch;
 import coref.inference.rounds.Refitting.Size;
 import coref.inference.rounds.Refitting.State;
+import coref.inference.rounds.Source.NamePass;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Fitted;
 import coref.inference.rows.Resolution.Slice;
@@ -64,12 +65,16 @@ public final class Distributor {
     }
     // If no fit is near, mentions are summarized in the task that admits them.
     boolean mayFit = source.expectedCorpus() > 0 || Refitting.isCheap(previous, atMost);
-    boolean stays = known != null && (recovery != null || !mayFit);
+    // A corpus that has more of some names than of others would mislead a fit.
+    NamePass byName = source.namePass();
+    boolean biased = byName != null && !byName.last();
+    boolean stays = known != null && (recovery != null || biased || !mayFit);
     long read = totals.get(Read.READ);
     // Most mentions of an epoch that doubles the corpus would find no old entity to join.
+    boolean doubling = byName == null ? read > previous.mentions() : byName.doubling();
     boolean attaching =
         read > 0
-            && read <= previous.mentions()
+            && !doubling
             && recovery == null
             && settings.placement() == Settings.Placement.EDGES;
     Mode mode = attaching ? Mode.ATTACHING : Mode.LISTING;
@@ -113,7 +118,7 @@ public final class Distributor {
             quarantines ? search.withoutRounds() : search,
             new DispatchRevisions(search, former, recovery == null),
             review,
-            attaching && review == null
+            (attaching || byName != null) && review == null
                 ? StoppingRule.afterAttaching(read)
                 : StoppingRule.THOROUGH);
     rounds.forEach(totals::add);
@@ -129,6 +134,8 @@ public final class Distributor {
     state = new State(model, state.generation(), score, state.refit());
     if (recovery != null) {
       state = refitting.duringRecovery(workers, state, size, epoch, recovery);
+    } else if (biased) {
+      state = refitting.standStill(workers, state, epoch);
     } else if (given == null) {
       state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
     }

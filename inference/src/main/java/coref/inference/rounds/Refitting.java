@@ -228,6 +228,11 @@ final class Refitting {
               Math.min(old.madeFor(), size.mentions));
       return giveUp(workers, new State(tried, state.generation, state.score, state.refit));
     }
+    return standStill(workers, state, epoch);
+  }
+
+  /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
+  State standStill(Workers workers, State state, long epoch) {
     return state.is(Phase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
   }
 

@@ -27,6 +27,30 @@ public interface Source extends Serializable {
     return 0;
   }
 
+  /**
+   * A pass that takes an epoch's mentions of some names only.
+   *
+   * @param doubling whether the whole epoch more than doubles the corpus
+   * @param last whether the corpus has all names again after it
+   */
+  record NamePass(boolean doubling, boolean last) implements Serializable {}
+
+  /** Null if its mentions are of any names. */
+  default NamePass namePass() {
+    return null;
+  }
+
+  /** The same mentions, with this {@link #namePass}. */
+  default Source as(NamePass namePass) {
+    record ByName(Source source, NamePass namePass) implements WithRulings {
+      @Override
+      public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+    }
+    return new ByName(this, namePass);
+  }
+
   /** How its pass differs from an ordinary one, or null. */
   default Recovery recovery() {
     return null;

@@ -19,7 +19,7 @@ record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
   /** For the few entities that decisions have changed. */
   static final StoppingRule ONE_ROUND = new StoppingRule(1, Double.POSITIVE_INFINITY, 0);
 
-  /** For so many mentions that have been attached first. */
+  /** For so many mentions that have been attached first, or that are a pass by name. */
   static StoppingRule afterAttaching(long mentions) {
     return new StoppingRule(1, 0.1, mentions / 100);
   }

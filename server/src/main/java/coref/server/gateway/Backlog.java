@@ -10,9 +10,7 @@ import java.util.Deque;
  * so the unit is an ordinary mention, and a long one counts as several.
  */
 final class Backlog {
-  private static final int ORDINARY_BYTES = 512;
-
-  private record Taken(long mentions, long weight) {}
+  private record Taken(long mentions, long weight, boolean bulk) {}
 
   private final IngestLog.Appender appender;
   private final Deque<Taken> taken = new ArrayDeque<>();
@@ -22,10 +20,6 @@ final class Backlog {
 
   Backlog(IngestLog.Appender appender) {
     this.appender = appender;
-  }
-
-  static long weightOf(CheckedBody body) {
-    return Math.max(body.mentions(), body.bytes() / ORDINARY_BYTES);
   }
 
   synchronized long weight(Cut published) {
@@ -39,21 +33,26 @@ final class Backlog {
     return Math.max(waiting, takenWeight + appendingWeight);
   }
 
+  /** That of a bulk load, which the usual limit does not cover. */
+  synchronized long bulkWeight() {
+    return taken.stream().filter(Taken::bulk).mapToLong(Taken::weight).sum();
+  }
+
   /** Counts the body in if it fits. A body is never too large for an empty backlog. */
   synchronized boolean tryBegin(CheckedBody body, Cut published, long allowed) {
     long weight = weight(published);
-    if (weight > 0 && weight + weightOf(body) > allowed) {
+    if (weight > 0 && weight + body.weight() > allowed) {
       return false;
     }
-    appendingWeight += weightOf(body);
+    appendingWeight += body.weight();
     return true;
   }
 
   /** The body's appends have ended, well or not. */
   synchronized void end(CheckedBody body) {
-    appendingWeight -= weightOf(body);
-    taken.add(new Taken(body.mentions(), weightOf(body)));
+    appendingWeight -= body.weight();
+    taken.add(new Taken(body.mentions(), body.weight(), body.bulk()));
     takenMentions += body.mentions();
-    takenWeight += weightOf(body);
+    takenWeight += body.weight();
   }
 }

@@ -32,6 +32,14 @@ public interface Deployment {
   /** How many mentions this node's disk can see through an epoch. */
   long roomForMentions();
 
+  /**
+   * The backlog that this gateway may hold if the snapshot is at the start of a bulk load, and
+   * otherwise 0. The disks have room for it only if it is partitioned by name.
+   */
+  default long bulkBacklog(Manifest newest) {
+    return 0;
+  }
+
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
 

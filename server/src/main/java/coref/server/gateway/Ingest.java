@@ -11,9 +11,9 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,8 +89,7 @@ final class Ingest implements AutoCloseable {
               return parsers.call(() -> parse(upload, due));
             })
         .thenApply(this::requireRoom)
-        .thenCompose(
-            body -> allowance(Backlog.weightOf(body)).thenCompose(most -> admit(body, most)))
+        .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
         .thenApply(this::acknowledgement);
   }
 
@@ -98,13 +97,14 @@ final class Ingest implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    return CheckedBody.parse(upload.read(), epochs.lastSeen().epoch());
+    Manifest newest = epochs.lastSeen();
+    return CheckedBody.parse(upload.read(), newest.epoch(), deployment.bulkBacklog(newest) > 0);
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
   private CheckedBody requireRoom(CheckedBody body) {
     long room = deployment.roomForMentions();
-    if (Backlog.weightOf(body) > room) {
+    if (body.weight() > room) {
       throw Problem.overloaded(
           "This node's disk has room to resolve %d more mentions at a time. Send fewer, try again"
                   .formatted(room)
@@ -115,7 +115,7 @@ final class Ingest implements AutoCloseable {
 
   /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */
   CompletableFuture<Reply> ruling(Batch batch, Reply reply) {
-    return admit(new CheckedBody(List.of(batch)), bearable() + ROOM_FOR_RULINGS)
+    return admit(CheckedBody.of(batch), bearable() + backlog.bulkWeight() + ROOM_FOR_RULINGS)
         .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
   }
 
@@ -124,6 +124,10 @@ final class Ingest implements AutoCloseable {
   }
 
   private CompletableFuture<Long> allowance(long more) {
+    long bulk = deployment.bulkBacklog(epochs.lastSeen());
+    if (weight() + more < bulk) {
+      return completedFuture(bulk);
+    }
     return deployment.backlogAllowed(bearable(), weight() + more);
   }
 
@@ -136,8 +140,8 @@ final class Ingest implements AutoCloseable {
       throw overloaded();
     }
     return parsers
-        .call(() -> body.batches().stream().map(appender::append).toArray(CompletableFuture[]::new))
-        .thenCompose(CompletableFuture::allOf)
+        .call(() -> body.appendTo(appender))
+        .thenCompose(Function.identity())
         .handle((done, failure) -> appended(body, failure));
   }
 

@@ -104,6 +104,23 @@ class IngestTest {
   }
 
   @Test
+  void aBulkLoadHasALargerBacklogWhichLeavesRoomForRulings() throws Exception {
+    try (Rig rig = new Rig(folder, Limits.DEFAULT.withBacklogPerShard(100))) {
+      rig.resolve(Rig.mentions(0, 3));
+      rig.epochsHeld = true;
+      rig.bulkBacklog = 14_000;
+      for (int request = 0; request < 3; request++) {
+        assertThat(rig.post(Rig.mentions(0, 4000)).status()).isEqualTo(200);
+      }
+      problem(rig.post(Rig.mentions(0, 4000)), 429);
+      assertThat(rig.waiting()).isEqualTo(12_000);
+      String ruling = "{\"kind\":\"same\",\"mentions\":[\"m1\",\"m2\"]}";
+      var request = rig.request("/v1/decisions", Rig.TOKENS.of(Role.WRITE));
+      assertThat(Rig.send(request.POST(BodyPublishers.ofString(ruling))).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aLogThatFailsIsNeverAnAcknowledgement() throws Exception {
     try (Rig rig = new Rig(folder, SMALL)) {
       rig.logBroken = true;

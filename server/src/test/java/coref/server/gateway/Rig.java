@@ -91,6 +91,7 @@ final class Rig implements Deployment, AutoCloseable {
   private EventLoop loop;
   Gateway gateway;
   volatile long room = Long.MAX_VALUE;
+  volatile long bulkBacklog;
   URI url;
 
   Rig(Path folder, Limits limits) throws IOException {
@@ -348,6 +349,11 @@ final class Rig implements Deployment, AutoCloseable {
   @Override
   public long roomForMentions() {
     return room;
+  }
+
+  @Override
+  public long bulkBacklog(Manifest newest) {
+    return bulkBacklog;
   }
 
   @Override

@@ -12,6 +12,7 @@ import coref.inference.rounds.Recovery.Action;
 import coref.inference.rounds.RefitRoom;
 import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
+import coref.inference.rounds.Source.NamePass;
 import coref.inference.rows.Resolution;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
@@ -161,6 +162,7 @@ final class EpochBuilder {
     private final long refitRequests;
     private final long expectedCorpus;
     private final long mentions;
+    private final PassPlan plan;
     private final Source source;
     private final Tally totals = new Tally();
     private Manifest built;
@@ -172,7 +174,11 @@ final class EpochBuilder {
       this.refitRequests = refitRequests;
       this.expectedCorpus = expectedCorpus;
       this.mentions = cut.mentionsSince(base.cut());
-      this.source = LogSource.between(base.cut(), cut);
+      int shards = base.sharding().shards();
+      boolean mayFit = expectedCorpus > 0 || !search.isFull(base.resolution().mentions(), shards);
+      LogSource log = LogSource.between(base.cut(), cut);
+      this.plan = new PassPlan(log, search.passes(mentions, shards), mayFit);
+      this.source = log;
       Resolution start =
           base.resolution().afterRetryRequests(site.storage().pointer().retryRequests());
       this.built =
@@ -181,10 +187,7 @@ final class EpochBuilder {
 
     Manifest build() throws IOException {
       long start = System.nanoTime();
-      new Passes(this, attempts)
-          .run(
-              search.passes(mentions, base.sharding().shards()),
-              built.resolution().quarantine().pending() > 0);
+      new Passes(this, attempts).run(plan.passes(), built.resolution().quarantine().pending() > 0);
       return finish(start);
     }
 
@@ -239,6 +242,8 @@ final class EpochBuilder {
       Source taken = mentionsOf(share);
       if (action != null) {
         taken = taken.during(new Recovery(action, share.keys(), error));
+      } else if (plan.isByName(share)) {
+        taken = taken.as(new NamePass(mentions > base.resolution().mentions(), last));
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }
@@ -310,7 +315,7 @@ final class EpochBuilder {
       if (share.kind() == Share.Kind.RETRIED || share.kind() == Share.Kind.CONFIRMED) {
         return source.within(KeyRange.NONE);
       }
-      Source byPlace = share.every() == 1 ? source : source.share(share.index(), share.every());
+      Source byPlace = plan.mentionsOf(share);
       return share.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(share.keys());
     }
 

@@ -1,15 +1,24 @@
 package coref.store.epoch;
 
+import static coref.store.NamePartitioner.PARTITIONS;
+import static coref.store.NamePartitioner.partitionOf;
+
 import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Source;
 import coref.model.Mention;
+import coref.store.Batch;
 import coref.store.Cut;
+import coref.store.IngestLog;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** The mentions between two cuts of the ingest log, shared out by entries. */
 record LogSource(List<Stretch> stretches) implements Source.WithRulings {
@@ -21,6 +30,25 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
         return end;
       }
       return count <= 0 ? first : first + (long) ((double) count / mentions * (end - first));
+    }
+
+    /** With an estimate of its mentions, which is at least one so that it is read. */
+    Stretch between(long from, long to) {
+      return new Stretch(stream, from, to, Math.max(1, mentions * (to - from) / (end - first)));
+    }
+
+    Stretch head(int oneIn) {
+      return between(first, endOfHead(oneIn));
+    }
+
+    Stretch tail(int oneIn) {
+      return between(endOfHead(oneIn), end);
+    }
+
+    /** In whole sets of partitions if it has any, so that it favours no names. */
+    private long endOfHead(int oneIn) {
+      long entries = (end - first + oneIn - 1) / oneIn;
+      return first + (entries < PARTITIONS ? entries : entries / PARTITIONS * PARTITIONS);
     }
   }
 
@@ -43,24 +71,89 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
     return stretches.isEmpty();
   }
 
+  long entries() {
+    return stretches.stream().mapToLong(stretch -> stretch.end - stretch.first).sum();
+  }
+
+  /** The first entries of each stream, which are about one in so many. */
+  LogSource head(int oneIn) {
+    return new LogSource(stretches.stream().map(stretch -> stretch.head(oneIn)).toList());
+  }
+
+  /** What {@link #head} leaves. */
+  LogSource tail(int oneIn) {
+    return new LogSource(stretches.stream().map(stretch -> stretch.tail(oneIn)).toList());
+  }
+
+  /**
+   * One of so many sources that together hold what this one does. The partitions are laid end to
+   * end, and it has an equal part of that line. It reads only the entries that overlap the part.
+   */
+  Source byName(int index, int of) {
+    int lowest = PARTITIONS * index / of;
+    int highest = (PARTITIONS * (index + 1) - 1) / of;
+    return (WithRulings)
+        (part, parts, mentions, rulings) -> {
+          for (Stretch stretch : stretchesOf(part, parts)) {
+            long[] entries =
+                LongStream.range(stretch.first, stretch.end)
+                    .filter(
+                        entry -> {
+                          int partition = partitionOf(stretch.stream, entry);
+                          return lowest <= partition && partition <= highest;
+                        })
+                    .toArray();
+            PrimitiveIterator.OfLong read = Arrays.stream(entries).iterator();
+            Consumer<Batch> reader =
+                batch -> {
+                  long size = batch.mentions();
+                  long[] place = {size * partitionOf(stretch.stream, read.nextLong())};
+                  BooleanSupplier ours = () -> place[0]++ * of / (size * PARTITIONS) == index;
+                  batch.forEach(onlyIf(ours, mentions), onlyIf(ours, rulings));
+                };
+            try {
+              Site.current().storage().log().read(stretch.stream, entries, reader);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+  }
+
+  private static <T> Consumer<T> onlyIf(BooleanSupplier wanted, Consumer<T> consumer) {
+    return item -> {
+      if (wanted.getAsBoolean()) {
+        consumer.accept(item);
+      }
+    };
+  }
+
   @Override
   public void read(int part, int parts, Consumer<Mention> mentions, Consumer<Ruling> rulings) {
+    IngestLog log = Site.current().storage().log();
+    try {
+      for (Stretch stretch : stretchesOf(part, parts)) {
+        log.read(
+            stretch.stream, stretch.first, stretch.end, batch -> batch.forEach(mentions, rulings));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The entries that one of so many tasks reads. */
+  private List<Stretch> stretchesOf(int part, int parts) {
     long total = stretches.stream().mapToLong(Stretch::mentions).sum();
+    List<Stretch> own = new ArrayList<>();
     long before = 0;
     for (Stretch stretch : stretches) {
       long first = stretch.entryAfter(total * part / parts - before);
       long end = stretch.entryAfter(total * (part + 1) / parts - before);
       if (first < end) {
-        try {
-          Site.current()
-              .storage()
-              .log()
-              .read(stretch.stream, first, end, batch -> batch.forEach(mentions, rulings));
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        own.add(stretch.between(first, end));
       }
       before += stretch.mentions;
     }
+    return own;
   }
 }

@@ -33,6 +33,9 @@ final class Passes {
   /** So many failures are simply repeated, since most are a node that died. */
   private static final int UNEXAMINED_FAILURES = 2;
 
+  /** After so many passes, one that fails is repeated alone, and not with the whole attempt. */
+  private static final int PASSES_WORTH_KEEPING = 3;
+
   /** For the cut, and as many for the quarantine. */
   private static final int MAX_BLAMES = 16;
 
@@ -57,6 +60,7 @@ final class Passes {
   private final AttemptLog log;
   private final Deque<Share> queue = new ArrayDeque<>();
   private int passes;
+  private int completed;
   private int failuresAtControl;
   private boolean quarantineShrank;
 
@@ -106,10 +110,13 @@ final class Passes {
         return false;
       }
       log.running(null);
+      if (++completed < passes) {
+        LOG.info("epoch {}: pass {} of {} is done", log.current().epoch(), completed, passes);
+      }
       quarantineShrank |= share.kind() == Kind.RETRIED;
       return last;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
-      if (!onTrial
+      if ((!onTrial && completed < PASSES_WORTH_KEEPING)
           || e instanceof CancellationException
           || Thread.currentThread().isInterrupted()) {
         throw e;

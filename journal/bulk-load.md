@@ -1,0 +1,1 @@
+# Bulk load: passes by name

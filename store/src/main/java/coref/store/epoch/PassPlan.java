@@ -1,0 +1,49 @@
+package coref.store.epoch;
+
+import coref.inference.rounds.Source;
+import coref.store.NamePartitioner;
+import coref.store.Share;
+
+/**
+ * Which of a cut's mentions each pass of an epoch takes.
+ *
+ * <p>A few passes each read the whole cut and keep a random share. Many passes go by name instead,
+ * and each reads only its own entries. If the gateways have {@linkplain NamePartitioner
+ * partitioned} those, most entities are formed and written in one pass, and not touched again.
+ *
+ * @param sampleFirst whether the first pass has to be of all names, since it may fit a model
+ */
+record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
+  private static final int MIN_PASSES_BY_NAME = 4;
+
+  /** Whether the share leaves out some names. No model may be fitted until all have been read. */
+  boolean isByName(Share share) {
+    return isPlanned(share) && !(sampleFirst && share.index() % passes == 0);
+  }
+
+  /** Those that the share's index selects, whatever their keys. */
+  Source mentionsOf(Share share) {
+    if (!isPlanned(share)) {
+      return share.every() == 1 ? cut : cut.share(share.index(), share.every());
+    }
+    Source pass = pass((int) (share.index() % passes));
+    // A share that was halved is a part of its pass.
+    return share.every() == passes
+        ? pass
+        : pass.share(share.index() / passes, share.every() / passes);
+  }
+
+  private boolean isPlanned(Share share) {
+    // Few entries would make uneven passes.
+    return passes >= MIN_PASSES_BY_NAME
+        && cut.entries() >= (long) passes * NamePartitioner.PARTITIONS
+        && share.every() > 1;
+  }
+
+  private Source pass(int index) {
+    if (!sampleFirst) {
+      return cut.byName(index, passes);
+    }
+    return index == 0 ? cut.head(passes) : cut.tail(passes).byName(index - 1, passes - 1);
+  }
+}
