@@ -6,6 +6,7 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Table;
 import coref.inference.stage.Tally;
+import coref.inference.stage.Workers;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.CommonValues;
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  *
  * <p>Amending the model costs a scan of all mentions, and in a vast corpus some value passes any
  * fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions have
- * come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test.
+ * come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. The others wait for
+ * the next refit, which summarizes all mentions anyway: see {@link #underrated}.
  *
  * @param before the size of the corpus before this epoch
  * @param mentions its size with this epoch
@@ -51,8 +53,8 @@ record CountBearers(long before, long mentions, double growth) implements Stage 
   /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
   private static final double BACKGROUND_RATE = 1e-5;
 
-  /** For each shard and epoch. The others are reported when they are next used. */
-  private static final int MAX_REPORTED = 256;
+  /** By all shards together, at one time. The others are reported when they are next used. */
+  private static final int MAX_REPORTED = 20_000;
 
   /** What one shard has read of a value. */
   private record Uses(long expected, BearerSample sample) {
@@ -162,9 +164,13 @@ record CountBearers(long before, long mentions, double growth) implements Stage 
             shard.put(SAMPLES, value, row);
           }
         });
+    report(common, shard, tally);
+  }
+
+  private static void report(List<long[]> common, Shard shard, Tally tally) {
     common.stream()
         .sorted(Comparator.comparingLong(found -> -found[1]))
-        .limit(MAX_REPORTED)
+        .limit(1 + MAX_REPORTED / shard.sharding().shards())
         .forEach(found -> tally.note(new ByteWriter().longs(found).toBytes()));
   }
 
@@ -188,6 +194,27 @@ record CountBearers(long before, long mentions, double growth) implements Stage 
           }
         });
     return CommonValues.NONE.with(bearers);
+  }
+
+  /** The commonest of the values that the model underrated when they were last used. */
+  static CommonValues underrated(Workers workers) {
+    record ListUnderrated() implements Stage {
+      @Override
+      public void run(Shard shard, Mail mail, Tally tally) {
+        List<long[]> common = new ArrayList<>();
+        shard.scan(
+            SAMPLES,
+            (value, row) -> {
+              History history = History.fromRow(row);
+              if (history.lowest.isPresent()) {
+                common.add(new long[] {value, (long) (history.sample.mentions() * ONE_IN)});
+              }
+              return true;
+            });
+        report(common, shard, tally);
+      }
+    }
+    return CommonValues.NONE.with(reported(workers.run(new ListUnderrated())));
   }
 
   /** The values that the stage reported, each with a high estimate of its bearers. */

@@ -80,9 +80,7 @@ public final class Distributor {
     Mode mode = attaching ? Mode.ATTACHING : Mode.LISTING;
     Tally admitted =
         workers.run(
-            stays
-                ? admit.then(dispatch(context(epoch, state).with(mode), known.address(), recovery))
-                : admit);
+            stays ? admit.then(dispatch(revisions(epoch, state, mode, known, recovery))) : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(Counts.ADDED);
     if (mentions == 0) {
@@ -101,12 +99,13 @@ public final class Distributor {
       state = refitting.amend(state, CountBearers.reported(admitted));
     }
     // With no entities, none is stored under another model.
-    String former = (known == null ? state.model() : storedUnder).address();
-    Context search = context(epoch, state).with(mode);
+    Fitted former = known == null ? state.model() : storedUnder;
+    DispatchRevisions revisions = revisions(epoch, state, mode, former, recovery);
+    Context search = revisions.context();
     Tally dispatched = admitted;
     if (!stays || !state.model().equals(storedUnder)) {
       // It drops the messages of an earlier Dispatch, and overwrites its rows.
-      dispatched = workers.run(dispatch(search, former, recovery));
+      dispatched = workers.run(dispatch(revisions));
       totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);
@@ -116,7 +115,7 @@ public final class Distributor {
         Rounds.search(
             workers,
             quarantines ? search.withoutRounds() : search,
-            new DispatchRevisions(search, former, recovery == null),
+            revisions,
             review,
             (attaching || byName != null) && review == null
                 ? StoppingRule.afterAttaching(read)
@@ -176,11 +175,15 @@ public final class Distributor {
   }
 
   /** Revisions are sent in the stage before {@link Gather}, which attaching puts off. */
-  private static Stage dispatch(Context context, String storedUnder, Recovery recovery) {
-    Stage dispatch = new Dispatch(context);
-    return context.attaching()
-        ? dispatch
-        : dispatch.then(new DispatchRevisions(context, storedUnder, recovery == null));
+  private static Stage dispatch(DispatchRevisions revisions) {
+    Stage dispatch = new Dispatch(revisions.context());
+    return revisions.context().attaching() ? dispatch : dispatch.then(revisions);
+  }
+
+  private DispatchRevisions revisions(
+      long epoch, State state, Mode mode, Fitted storedUnder, Recovery recovery) {
+    return new DispatchRevisions(
+        context(epoch, state).with(mode), storedUnder.address(), recovery == null);
   }
 
   private Context context(long epoch, State state) {

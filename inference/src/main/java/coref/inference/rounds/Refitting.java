@@ -199,7 +199,8 @@ final class Refitting {
     }
     if (advancing && state.is(Phase.FITTING) && hasFitted(workers, state, size, added)) {
       Slice first = new Slice(0, slices(size, workers.sharding().shards()));
-      state = state.with(new Refit(Phase.RESCORING, save(takeTrial().model(), surveyed), first, 0));
+      Model model = takeTrial().model().with(CountBearers.underrated(workers));
+      state = state.with(new Refit(Phase.RESCORING, save(model, surveyed), first, 0));
     }
     return state.is(Phase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)

@@ -28,10 +28,11 @@ final class CountBearersTest {
   }
 
   @Test
-  void aValueThatGrowsWithTheCorpusIsNeverReported() {
+  void aValueThatGrowsWithTheCorpusWaitsForARefit() {
     for (int day = 0; day < 40; day++) {
       assertThat(isReported(300, DAY)).as("day %d", day).isFalse();
     }
+    assertThat(CountBearers.underrated(workers).size()).isOne();
   }
 
   @Test
