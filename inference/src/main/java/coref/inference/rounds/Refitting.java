@@ -36,6 +36,9 @@ final class Refitting {
   /** With this much, it does not wait for a lull. */
   private static final int GROWTH_WHILE_BUSY = 32;
 
+  /** A model that is so many times too large loses about 0.002 of F1. */
+  private static final int MAX_OVERSIZE = 3;
+
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
   private static final long YOUNG = 50_000;
 
@@ -184,7 +187,7 @@ final class Refitting {
       state = state.with(TRYING);
     } else if (state.is(Phase.DUE)
         || (state.refit == null
-            && (size.mentions < state.model.madeFor()
+            && (isOversized(state.model, size)
                 || isOutgrown(state.model, previous, size)
                 || SourceGrowth.callsForFit(state.model, models, size.mentions)))) {
       state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
@@ -251,6 +254,10 @@ final class Refitting {
     return sample;
   }
 
+  private static boolean isOversized(Fitted model, Size size) {
+    return model.madeFor() > MAX_OVERSIZE * size.mentions;
+  }
+
   private static boolean isOutgrown(Fitted model, Resolution previous, Size size) {
     // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
     boolean loaded = 4 * size.mentions >= 5 * previous.mentionsWhenSettled();
@@ -291,8 +298,7 @@ final class Refitting {
   private State judge(State state) {
     Trial trial = takeTrial();
     Fitted old = state.model;
-    boolean ofItsSize =
-        old.madeFor() <= surveyed.mentions && surveyed.mentions < GROWTH * old.madeFor();
+    boolean ofItsSize = !isOversized(old, surveyed) && surveyed.mentions < GROWTH * old.madeFor();
     // The trial would average a new source's errors away, if the fit could not tell it apart.
     boolean stays =
         ofItsSize

@@ -19,6 +19,7 @@ import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
+import coref.model.Hashes;
 import coref.model.Mention;
 import coref.model.Model;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -139,17 +141,17 @@ final class DistributorTest {
   void aLoadKeepsItsFirstModelUnlessItEndsEarlyOrItsMentionsChange(
       int epochs, boolean unlike, boolean kept) {
     try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
-      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(22_000), false);
+      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(64_000), false);
       Fitted first = resolver.resolution().model();
       // No epoch may find the corpus both tiny and doubled, or it would refit at once.
       for (int epoch = 1; epoch < epochs; epoch++) {
         List<Mention> later = people.mentions(epoch + "-", 5000 + 500 * (epoch - 1), 80_000);
-        resolver.advance(send(unlike ? withPlaceholder(later) : later), false);
+        resolver.advance(send(unlike ? withSerialNumbers(later) : later), false);
       }
       Fitted last = resolver.resolve(source(List.of())).model();
       assertThat(last.corpusSize()).isEqualTo(corpus.size());
       assertThat(last.version().equals(first.version())).isEqualTo(kept);
-      assertThat(last.madeFor()).isEqualTo(corpus.size());
+      assertThat(last.madeFor()).isEqualTo(kept ? first.madeFor() : corpus.size());
     }
   }
 
@@ -171,14 +173,15 @@ final class DistributorTest {
     assertThat(new Trial(null, 0.5).isWorthRescoring(32)).isTrue();
   }
 
-  /** As from a source that gives one stand-in for every identifier, and no date of birth. */
-  private static List<Mention> withPlaceholder(List<Mention> mentions) {
-    return mentions.stream()
-        .map(
-            m ->
-                new Mention(
-                    m.id(), null, m.type(), m.name(), Map.of("identifier", "X7741203"), null))
-        .toList();
+  /** As from a source that numbers its filings where others identify people. Its layout is old. */
+  private static List<Mention> withSerialNumbers(List<Mention> mentions) {
+    List<Mention> numbered = new ArrayList<>();
+    for (Mention m : mentions) {
+      Map<String, String> attrs = new TreeMap<>(m.attrs());
+      attrs.put("identifier", Long.toString(Math.floorMod(Hashes.of(m.id()), 100_000_000L)));
+      numbered.add(new Mention(m.id(), null, m.type(), m.name(), attrs, null));
+    }
+    return numbered;
   }
 
   private Resolution advance(

@@ -41,10 +41,10 @@ final class Bursts {
   private static final double EPOCHS_OF_A_LOAD = 1.75;
 
   /**
-   * For how many full epochs a load's model is made. It then suits a load of 4 to 32. A shorter one
-   * ends in a refit, which at that size is cheap.
+   * For how many full epochs a load's model is made: about half of what a node's disk holds. A load
+   * of under a third of that ends in a refit, which at that size is cheap.
    */
-  private static final int EPOCHS_AHEAD = 4;
+  private static final int EPOCHS_AHEAD = 12;
 
   /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */
   private static final double MIN_LOAD_GROWTH = 0.125;

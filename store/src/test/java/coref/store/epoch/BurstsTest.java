@@ -111,7 +111,7 @@ class BurstsTest {
           24000,  24000,  100000, 0,     0,  true
           # A load that was missed in its first cut, and one that was not.
           64000,  64000,  64000,  0,     0,  true
-          64000,  256000, 64000,  60000, 99, false
+          64000,  768000, 64000,  60000, 99, false
           # An ordinary day, and a corpus that is too large to rescore at once.
           63000,  63000,  2000,   600,   99, false
           128000, 128000, 64000,  60000, 99, false
@@ -125,7 +125,7 @@ class BurstsTest {
     Fitted model = held == 0 ? null : new Fitted("v", "a", held, 0, madeFor);
     Resolution before = new Resolution(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null);
     assertThat(bursts.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
-        .isEqualTo(load ? 256_000 : 0);
+        .isEqualTo(load ? 768_000 : 0);
   }
 
   private static Bursts over(LongStream arrivals) {
