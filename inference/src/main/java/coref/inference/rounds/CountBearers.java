@@ -1,6 +1,7 @@
 package coref.inference.rounds;
 
 import coref.inference.rows.Lookup;
+import coref.inference.rows.Resolution.Fitted;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
@@ -137,6 +138,12 @@ record CountBearers(long before, long mentions, double growth) implements Stage 
           (value, uses) ->
               mail.post(Channels.USES, value).varint(uses.expected).bytes(uses.sample.toBytes()));
     }
+  }
+
+  /** The model is null before the first fit. */
+  static CountBearers of(Fitted model, long before, long mentions) {
+    double growth = model == null ? 1 : Math.max(1, (double) mentions / model.madeFor());
+    return new CountBearers(before, mentions, growth);
   }
 
   @Override

@@ -56,17 +56,19 @@ public final class Distributor {
     State state =
         new State(previous.model(), previous.generation(), previous.score(), previous.refit());
     long atMost = previous.mentions() + totals.get(Read.READ);
-    double growth = known == null ? 1 : Math.max(1, (double) atMost / known.madeFor());
-    Stage admit =
-        new Admit(previous.generation())
-            .then(new CountBearers(previous.mentions(), atMost, growth));
+    NamePass byName = source.namePass();
+    // Such a pass has all of the epoch's mentions of its names, which is no surge.
+    Stage count =
+        byName == null
+            ? CountBearers.of(known, previous.mentions(), atMost)
+            : CountBearers.of(known, byName.before(), byName.after());
+    Stage admit = new Admit(previous.generation()).then(count);
     if (recovery != null || previous.quarantine().mentions() > 0) {
       admit = admit.then(new UpdateQuarantine(previous, models, recovery));
     }
     // If no fit is near, mentions are summarized in the task that admits them.
     boolean mayFit = source.expectedCorpus() > 0 || Refitting.isCheap(previous, atMost);
     // A corpus that has more of some names than of others would mislead a fit.
-    NamePass byName = source.namePass();
     boolean biased = byName != null && !byName.last();
     boolean stays = known != null && (recovery != null || biased || !mayFit);
     long read = totals.get(Read.READ);

@@ -30,10 +30,15 @@ public interface Source extends Serializable {
   /**
    * A pass that takes an epoch's mentions of some names only.
    *
-   * @param doubling whether the whole epoch more than doubles the corpus
+   * @param before the size of the corpus before the whole epoch
+   * @param after the most that it can be after it
    * @param last whether the corpus has all names again after it
    */
-  record NamePass(boolean doubling, boolean last) implements Serializable {}
+  record NamePass(long before, long after, boolean last) implements Serializable {
+    boolean doubling() {
+      return after > 2 * before;
+    }
+  }
 
   /** Null if its mentions are of any names. */
   default NamePass namePass() {

@@ -243,7 +243,8 @@ final class EpochBuilder {
       if (action != null) {
         taken = taken.during(new Recovery(action, share.keys(), error));
       } else if (plan.isByName(share)) {
-        taken = taken.as(new NamePass(mentions > base.resolution().mentions(), last));
+        long before = base.resolution().mentions();
+        taken = taken.as(new NamePass(before, before + mentions, last));
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }
