@@ -4,9 +4,11 @@ import coref.inference.stage.Packet;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.zip.CRC32C;
@@ -39,6 +41,36 @@ final class PacketBatches {
       public Tuple2<Integer, byte[]> next() {
         Map.Entry<Integer, List<Packet>> next = pending.pollFirstEntry();
         return new Tuple2<>(next.getKey(), encode(next.getValue()));
+      }
+    };
+  }
+
+  /** The same packets in batches for other partitions. It reads about so many bytes ahead. */
+  static Iterator<Tuple2<Integer, byte[]>> regroup(
+      Iterator<Tuple2<Integer, byte[]>> batches, ToIntFunction<Packet> partition, int partBytes) {
+    return new Iterator<>() {
+      private Iterator<Tuple2<Integer, byte[]>> part = Collections.emptyIterator();
+
+      @Override
+      public boolean hasNext() {
+        while (!part.hasNext() && batches.hasNext()) {
+          List<Packet> packets = new ArrayList<>();
+          for (long bytes = 0; bytes < partBytes && batches.hasNext(); ) {
+            byte[] batch = batches.next()._2();
+            decode(batch, packets);
+            bytes += batch.length;
+          }
+          part = encode(packets, partition);
+        }
+        return part.hasNext();
+      }
+
+      @Override
+      public Tuple2<Integer, byte[]> next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return part.next();
       }
     };
   }

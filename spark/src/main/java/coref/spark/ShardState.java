@@ -3,50 +3,23 @@ package coref.spark;
 import coref.inference.stage.Packet;
 import coref.inference.stage.Stage;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import org.apache.spark.TaskContext;
-import org.apache.spark.api.java.function.FlatMapFunction2;
-import scala.Tuple2;
 
 /** One shard between two stages, as a task assembles it from its inputs. It is never serialized. */
 public final class ShardState {
-  private final long startNanos = System.nanoTime();
-  private final int index = TaskContext.getPartitionId();
+  private final int index;
   private final ShardRunner runner;
-  private final List<byte[]> writes = new ArrayList<>();
-  private List<Packet> received = new ArrayList<>();
+  private final List<byte[]> writes;
+  private final long startNanos;
+  private List<Packet> received;
 
-  private ShardState(ShardRunner runner) {
+  ShardState(
+      int index, ShardRunner runner, List<byte[]> writes, List<Packet> received, long startNanos) {
+    this.index = index;
     this.runner = runner;
-  }
-
-  static Iterator<ShardState> open(Iterator<ShardRunner> runner) {
-    return List.of(new ShardState(runner.next())).iterator();
-  }
-
-  /**
-   * Adds a partition's records to the shard. Every task deserializes one of these for each earlier
-   * stage, and a constant costs less than a lambda.
-   */
-  enum Add
-      implements
-          FlatMapFunction2<Iterator<ShardState>, Iterator<Tuple2<Integer, byte[]>>, ShardState> {
-    WRITES,
-    MAIL;
-
-    @Override
-    public Iterator<ShardState> call(
-        Iterator<ShardState> only, Iterator<Tuple2<Integer, byte[]>> records) {
-      ShardState state = only.next();
-      if (this == WRITES) {
-        records.forEachRemaining(record -> state.writes.add(record._2()));
-      } else {
-        records.forEachRemaining(record -> PacketBatches.decode(record._2(), state.received));
-      }
-      return List.of(state).iterator();
-    }
+    this.writes = writes;
+    this.received = received;
+    this.startNanos = startNanos;
   }
 
   /** Runs a stage on the shard as it is now. The mail is released afterwards. */
@@ -60,6 +33,7 @@ public final class ShardState {
     return index;
   }
 
+  /** When the task began to fetch its inputs. */
   long startNanos() {
     return startNanos;
   }

@@ -2,11 +2,12 @@ package coref.spark;
 
 import coref.inference.stage.Packet;
 import java.io.Serializable;
+import java.util.List;
 import org.apache.spark.SparkConf;
 
 /**
  * The partitions of a stage's shuffle: one for each shard's direct mail, one for each shard's
- * writes, one for each relay, and a last one that stays empty.
+ * writes, and one for each relay.
  *
  * <p>All-to-all between N shards is N² blocks, and a small block costs as much as a large one. So
  * with many shards they form groups, and light mail goes through a relay task for each pair of
@@ -16,7 +17,7 @@ import org.apache.spark.SparkConf;
  * @param maxPiggybackBytes a shard that sends no more in all sends it through the driver
  * @param minDirectBytes one that sends at least so much does without relays
  */
-record ShuffleLayout(int shards, int groups, long maxPiggybackBytes, long minDirectBytes)
+record ShuffleLayout(int shards, RelayGrid grid, long maxPiggybackBytes, long minDirectBytes)
     implements Serializable {
   /** How much of a shard's mail may pass through the driver. */
   static final String MAX_PIGGYBACK = "spark.coref.maxPiggyback";
@@ -42,13 +43,17 @@ record ShuffleLayout(int shards, int groups, long maxPiggybackBytes, long minDir
   /** Partitions from {@code first} up to but not including {@code end}. */
   record Range(int first, int end) implements Serializable {}
 
-  static ShuffleLayout of(int shards, int cores, SparkConf conf) {
+  /**
+   * @param executors by shard, any name for where it runs
+   */
+  static ShuffleLayout of(List<String> executors, int cores, SparkConf conf) {
+    int shards = executors.size();
     boolean twoHops = shards > conf.getInt(TWO_HOPS_ABOVE, 64);
-    int relays = Math.max(Math.min(shards, cores), shards / conf.getInt(SHARDS_PER_RELAY, 4));
+    RelayGrid grid = new RelayGrid(executors, cores, conf.getInt(SHARDS_PER_RELAY, 4));
     long minDirectBytes = twoHops ? shards * conf.getSizeAsBytes(MIN_DIRECT_BLOCK, "64k") : 0;
     long maxPiggybackBytes =
         Math.min(conf.getSizeAsBytes(MAX_PIGGYBACK, "16k"), MAX_PIGGYBACK_TOTAL / shards);
-    return new ShuffleLayout(shards, (int) Math.sqrt(relays), maxPiggybackBytes, minDirectBytes);
+    return new ShuffleLayout(shards, grid, maxPiggybackBytes, minDirectBytes);
   }
 
   Range direct() {
@@ -60,15 +65,11 @@ record ShuffleLayout(int shards, int groups, long maxPiggybackBytes, long minDir
   }
 
   Range relays() {
-    return new Range(2 * shards, 2 * shards + groups * groups);
-  }
-
-  int emptyPartition() {
-    return relays().end();
+    return new Range(2 * shards, 2 * shards + grid.size());
   }
 
   int partitions() {
-    return emptyPartition() + 1;
+    return relays().end();
   }
 
   Route route(long bytesSent) {
@@ -79,10 +80,6 @@ record ShuffleLayout(int shards, int groups, long maxPiggybackBytes, long minDir
   }
 
   int relayPartition(Packet packet) {
-    return relays().first() + group(packet.from()) * groups + group(packet.to());
-  }
-
-  private int group(int shard) {
-    return shard * groups / shards;
+    return relays().first() + grid.relayOf(packet);
   }
 }

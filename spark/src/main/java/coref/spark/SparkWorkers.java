@@ -9,6 +9,7 @@ import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.spark.ShuffleLayout.Route;
 import java.io.Serializable;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -20,11 +21,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.PairFlatMapFunction;
 import org.apache.spark.rdd.PartitionPruningRDD;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.storage.StorageLevel;
 import scala.Function1;
 import scala.Tuple2;
@@ -35,41 +41,64 @@ import scala.Tuple2;
  * recomputation of lost output are Spark's. Tallies return by accumulator.
  */
 public final class SparkWorkers implements Workers, AutoCloseable {
+  /**
+   * Executors keep the stages' writes in a {@link WriteCache} until those amount to this for each
+   * core. Later ones go to Spark's cache, which can spill. By default all do.
+   */
+  public static final String WRITE_CACHE_PER_CORE = "spark.coref.writeCachePerCore";
+
   private static final long POLL_MILLIS = 100;
   private static final long LAST_COUNT_MILLIS = 1_000;
 
   private final JavaSparkContext spark;
+  private final RDD<ShardRunner> runners;
+  private final IntFunction<List<String>> locations;
   private final ShuffleLayout layout;
+  private final long name = new SecureRandom().nextLong();
   private final TaskFailures failures = new TaskFailures();
   private final ZombieTasks zombies = new ZombieTasks();
   private final List<CompletedStage> completed = new ArrayList<>();
   private final List<Future<Long>> jobs = new ArrayList<>();
-  private final List<Shuffle> shuffles = new ArrayList<>();
-  private final List<JavaRDD<Tuple2<Integer, byte[]>>> cached = new ArrayList<>();
+  private final List<RDD<?>> shuffles = new ArrayList<>();
+  private final List<ShardStatesRdd> states = new ArrayList<>();
+
+  /** Of the stages so far that wrote anything. */
+  private final List<ShardStatesRdd.Writes> writes = new ArrayList<>();
 
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
   private final List<TaskReports> reports = new ArrayList<>();
 
-  /** The shards with the writes of all stages so far. */
-  private JavaRDD<ShardState> written;
-
-  /** The same, with the last stage's mail. */
+  /** The shards with those writes, and the last stage's mail. */
   private JavaRDD<ShardState> delivered;
 
-  private record Shuffle(
-      JavaPairRDD<Integer, byte[]> input, JavaRDD<Tuple2<Integer, byte[]>> output) {}
+  private long writeCacheLeft;
 
   /**
-   * @param shards one runner in each partition, in the order of the shards. A task prefers its
-   *     partition's locations, which Spark asks for anew whenever it submits a stage. Without any,
-   *     it prefers the executor that has cached the shard's writes
+   * A task prefers the executor that has cached its shard's writes.
+   *
+   * @param shards one runner in each partition, in the order of the shards
    */
   public SparkWorkers(JavaRDD<ShardRunner> shards) {
+    this(shards, shard -> List.of());
+  }
+
+  /**
+   * @param locations where a shard's tasks prefer to run, in Spark's notation. Spark asks anew
+   *     whenever it submits a stage, also one that it has to run again
+   */
+  public SparkWorkers(JavaRDD<ShardRunner> shards, IntFunction<List<String>> locations) {
     spark = JavaSparkContext.fromSparkContext(shards.context());
-    layout =
-        ShuffleLayout.of(shards.getNumPartitions(), spark.defaultParallelism(), spark.getConf());
-    written = shards.mapPartitions(ShardState::open);
-    delivered = written;
+    runners = new LocatedRdd<>(shards, locations);
+    this.locations = locations;
+    List<String> executors =
+        IntStream.range(0, shards.getNumPartitions())
+            .mapToObj(shard -> locations.apply(shard).stream().findFirst().orElse(""))
+            .toList();
+    SparkConf conf = spark.getConf();
+    int cores = Math.min(executors.size(), spark.defaultParallelism());
+    layout = ShuffleLayout.of(executors, cores, conf);
+    writeCacheLeft = cores * conf.getSizeAsBytes(WRITE_CACHE_PER_CORE, "0");
+    delivered = shards();
     spark.sc().addSparkListener(failures);
     spark.sc().addSparkListener(zombies);
   }
@@ -88,9 +117,10 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     TaskReports accumulator = new TaskReports(layout.shards());
     spark.sc().register(accumulator);
     reports.add(accumulator);
-    JavaRDD<Tuple2<Integer, byte[]>> output =
+    WriteCache.Key cacheKey = writeCacheLeft > 0 ? new WriteCache.Key(name, reports.size()) : null;
+    RDD<Tuple2<Integer, byte[]>> output =
         shuffle(
-            delivered.mapPartitionsToPair(new StageTask(stage, layout, accumulator)),
+            delivered.mapPartitionsToPair(new StageTask(stage, layout, cacheKey, accumulator)),
             layout.partitions());
     materialize(stage.name(), output, accumulator);
 
@@ -104,7 +134,8 @@ public final class SparkWorkers implements Workers, AutoCloseable {
       }
     }
     List<TaskReport> tasks = List.of(byShard);
-    deliver(output, tasks);
+    keepWrites(output, tasks, cacheKey);
+    deliverMail(output, tasks);
     completed.add(new CompletedStage(stage.name(), System.nanoTime() - began, tasks, lastExecutor));
     checkReruns();
     Tally tally = new Tally();
@@ -112,16 +143,11 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     return tally;
   }
 
-  /**
-   * Only an action starts a map stage, so this one counts a partition that is always empty. Nothing
-   * waits for that count, which is a further Spark stage.
-   */
-  private void materialize(
-      String name, JavaRDD<Tuple2<Integer, byte[]>> output, TaskReports accumulator) {
-    int empty = layout.emptyPartition();
+  /** Returns with the map stage. Nothing waits for the count, which is a further Spark stage. */
+  private void materialize(String name, RDD<?> output, TaskReports accumulator) {
     spark.setInterruptOnCancel(true);
     spark.setJobDescription(name);
-    Future<Long> job = select(output, new ShuffleLayout.Range(empty, empty + 1)).countAsync();
+    Future<Long> job = new AfterShuffleRdd(output).toJavaRDD().countAsync();
     failures.watch(job);
     jobs.add(job);
     try {
@@ -140,55 +166,52 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     }
   }
 
-  /** Splits a stage's output into the writes, which all later stages read, and the next's mail. */
-  private void deliver(JavaRDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
-    if (tasks.stream().anyMatch(task -> task.bytesWritten() > 0)) {
-      JavaRDD<Tuple2<Integer, byte[]>> writes =
-          select(output, layout.writes()).persist(StorageLevel.MEMORY_AND_DISK());
-      cached.add(writes);
-      written = written.zipPartitions(writes, ShardState.Add.WRITES);
+  private void keepWrites(
+      RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks, WriteCache.Key cacheKey) {
+    long bytes = tasks.stream().mapToLong(TaskReport::bytesWritten).sum();
+    if (bytes > 0) {
+      RDD<Tuple2<Integer, byte[]>> ofStage = select(output, layout.writes());
+      if (cacheKey == null) {
+        ofStage.persist(StorageLevel.MEMORY_AND_DISK());
+      }
+      writes.add(new ShardStatesRdd.Writes(ofStage, cacheKey));
+      writeCacheLeft -= bytes;
     }
-    delivered = written;
+  }
+
+  private void deliverMail(RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
     Set<Route> routes = EnumSet.noneOf(Route.class);
     List<Packet> piggyback = new ArrayList<>();
     for (TaskReport task : tasks) {
       routes.add(layout.route(task.bytesSent()));
       PacketBatches.decode(task.piggyback(), piggyback);
     }
-    if (!piggyback.isEmpty()) {
-      addMail(byRecipient(piggyback));
-    }
+    List<RDD<Tuple2<Integer, byte[]>>> mail = new ArrayList<>();
     if (routes.contains(Route.DIRECT)) {
-      addMail(select(output, layout.direct()));
+      mail.add(select(output, layout.direct()));
     }
     if (routes.contains(Route.RELAYED)) {
-      addMail(
-          shuffle(
-              select(output, layout.relays()).mapPartitionsToPair(SparkWorkers::relay),
-              layout.shards()));
+      JavaRDD<Tuple2<Integer, byte[]>> relays =
+          new LocatedRdd<>(
+                  select(output, layout.relays()).toJavaRDD(),
+                  relay -> locations.apply(layout.grid().hostShardOf(relay)))
+              .toJavaRDD();
+      mail.add(shuffle(relays.mapPartitionsToPair(new Relay()), layout.shards()));
     }
+    delivered = shardsWith(mail, piggyback);
   }
 
-  private void addMail(JavaRDD<Tuple2<Integer, byte[]>> batches) {
-    delivered = delivered.zipPartitions(batches, ShardState.Add.MAIL);
-  }
-
-  /** Spark sends each partition of such an RDD with its task. */
-  private JavaRDD<Tuple2<Integer, byte[]>> byRecipient(List<Packet> packets) {
-    Map<Integer, List<Packet>> byShard = packets.stream().collect(groupingBy(Packet::to));
-    List<Tuple2<Integer, byte[]>> batches = new ArrayList<>();
-    for (int shard = 0; shard < layout.shards(); shard++) {
-      batches.add(
-          new Tuple2<>(shard, PacketBatches.encode(byShard.getOrDefault(shard, List.of()))));
-    }
-    return spark.parallelize(batches, layout.shards());
-  }
-
-  private static Iterator<Tuple2<Integer, byte[]>> relay(
-      Iterator<Tuple2<Integer, byte[]>> batches) {
-    List<Packet> packets = new ArrayList<>();
-    batches.forEachRemaining(batch -> PacketBatches.decode(batch._2(), packets));
-    return PacketBatches.encode(packets, Packet::to);
+  private JavaRDD<ShardState> shardsWith(
+      List<RDD<Tuple2<Integer, byte[]>>> mail, List<Packet> piggyback) {
+    Map<Integer, List<Packet>> byShard = piggyback.stream().collect(groupingBy(Packet::to));
+    ShardStatesRdd shards =
+        new ShardStatesRdd(
+            runners,
+            writes,
+            mail,
+            shard -> PacketBatches.encode(byShard.getOrDefault(shard, List.of())));
+    states.add(shards);
+    return shards.toJavaRDD();
   }
 
   /** A rerun that differs from the first run would double or drop mentions. */
@@ -207,17 +230,26 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   /** A record's key is its partition. */
-  private JavaRDD<Tuple2<Integer, byte[]>> shuffle(
-      JavaPairRDD<Integer, byte[]> input, int partitions) {
-    JavaRDD<Tuple2<Integer, byte[]>> output =
-        JavaPairRDD.toRDD(input.partitionBy(new HashPartitioner(partitions))).toJavaRDD();
-    shuffles.add(new Shuffle(input, output));
+  private RDD<Tuple2<Integer, byte[]>> shuffle(JavaPairRDD<Integer, byte[]> input, int partitions) {
+    RDD<Tuple2<Integer, byte[]>> output = input.partitionBy(new HashPartitioner(partitions)).rdd();
+    shuffles.add(output);
     return output;
   }
 
-  private static JavaRDD<Tuple2<Integer, byte[]>> select(
-      JavaRDD<Tuple2<Integer, byte[]>> all, ShuffleLayout.Range range) {
-    return all.wrapRDD(PartitionPruningRDD.create(all.rdd(), new InRange(range)));
+  private static RDD<Tuple2<Integer, byte[]>> select(
+      RDD<Tuple2<Integer, byte[]>> all, ShuffleLayout.Range range) {
+    return PartitionPruningRDD.create(all, new InRange(range));
+  }
+
+  /** It carries several shards' mail, so it hands that on in parts, which Spark can spill. */
+  private record Relay()
+      implements PairFlatMapFunction<Iterator<Tuple2<Integer, byte[]>>, Integer, byte[]> {
+    private static final int PART_BYTES = 16 << 20;
+
+    @Override
+    public Iterator<Tuple2<Integer, byte[]>> call(Iterator<Tuple2<Integer, byte[]>> batches) {
+      return PacketBatches.regroup(batches, Packet::to, PART_BYTES);
+    }
   }
 
   private record InRange(ShuffleLayout.Range range)
@@ -230,7 +262,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
 
   /** Each shard as the stages so far have left it, one in each partition, to read results from. */
   public JavaRDD<ShardState> shards() {
-    return written;
+    return shardsWith(List.of(), List.of());
   }
 
   public List<CompletedStage> completed() {
@@ -248,13 +280,11 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     // They would miss the files that are deleted here, and Spark would exclude healthy executors.
     zombies.ids().forEach(id -> spark.sc().killTaskAttempt(id, true, "its job has ended"));
     endJobs();
-    cached.forEach(writes -> writes.unpersist(false));
-    for (Shuffle shuffle : shuffles) {
-      // Spark would clean all ancestors too, once for every path to them, and the paths double
-      // with each stage. It stops at an RDD that is marked as persistent. Nothing is stored.
-      shuffle.input().persist(StorageLevel.DISK_ONLY());
-      shuffle.output().rdd().cleanShuffleDependencies(false);
-    }
+    writes.stream()
+        .filter(stage -> stage.key() == null)
+        .forEach(stage -> stage.rdd().unpersist(false));
+    states.forEach(ShardStatesRdd::retire);
+    shuffles.forEach(shuffled -> shuffled.cleanShuffleDependencies(false));
   }
 
   /** A count that outlived its shuffle would have Spark compute all the stages again. */

@@ -14,8 +14,16 @@ import org.apache.spark.util.CollectionAccumulator;
 import org.apache.spark.util.TaskCompletionListener;
 import scala.Tuple2;
 
-/** The executor's side: runs a stage on one shard, and keys its output by shuffle partition. */
-record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskReport> reports)
+/**
+ * The executor's side: runs a stage on one shard, and keys its output by shuffle partition.
+ *
+ * @param cacheKey for its writes, or null if Spark is to cache them
+ */
+record StageTask(
+    Stage stage,
+    ShuffleLayout layout,
+    WriteCache.Key cacheKey,
+    CollectionAccumulator<TaskReport> reports)
     implements PairFlatMapFunction<Iterator<ShardState>, Integer, byte[]> {
 
   @Override
@@ -25,6 +33,9 @@ record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskRe
     ShardRunner.Result result = shard.run(stage);
     long bytesSent = result.sent().stream().mapToLong(packet -> packet.bytes().length).sum();
     long stageNanos = System.nanoTime() - began;
+    if (cacheKey != null) {
+      WriteCache.put(cacheKey, shard.index(), result.writes());
+    }
     Route route = layout.route(bytesSent);
     List<Packet> piggyback = route == Route.PIGGYBACK ? result.sent() : List.of();
     reportAtEnd(shard, result, stageNanos, bytesSent, PacketBatches.encode(piggyback));

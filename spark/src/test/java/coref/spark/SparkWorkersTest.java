@@ -16,9 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Tuple2;
 
 /** The engine in one JVM. The cluster's tests have real executors fail under it. */
 @Timeout(120)
@@ -128,6 +133,8 @@ final class SparkWorkersTest {
                 .set("spark.local.dir", scratch.toString())
                 .set(ShuffleLayout.TWO_HOPS_ABOVE, "" + TWO_HOPS_ABOVE)
                 .set(ShuffleLayout.SHARDS_PER_RELAY, "1")
+                // The first stages' writes are in our cache, and the later ones' in Spark's.
+                .set(SparkWorkers.WRITE_CACHE_PER_CORE, "20b")
                 .set(ShuffleLayout.MAX_PIGGYBACK, "200b")
                 .set(ShuffleLayout.MIN_DIRECT_BLOCK, "1k"));
   }
@@ -199,7 +206,7 @@ final class SparkWorkersTest {
   @Test
   void withManyShardsLightMailReachesAShardFromFewRelays() {
     int shards = 400;
-    ShuffleLayout layout = ShuffleLayout.of(shards, 1, new SparkConf());
+    ShuffleLayout layout = ShuffleLayout.of(Collections.nCopies(shards, ""), 1, new SparkConf());
     assertThat(layout.route(1 << 10)).isEqualTo(ShuffleLayout.Route.PIGGYBACK);
     assertThat(layout.route(1 << 20)).isEqualTo(ShuffleLayout.Route.RELAYED);
     assertThat(layout.route(100 << 20)).isEqualTo(ShuffleLayout.Route.DIRECT);
@@ -208,6 +215,60 @@ final class SparkWorkersTest {
                 .map(from -> layout.relayPartition(new Packet(from, 7, 0, 0, new byte[0])))
                 .distinct())
         .hasSize(10);
+  }
+
+  /** It would not end if Spark followed every path of the lineage. */
+  @Test
+  void aLongEpochCanBeClosed() {
+    try (SparkWorkers workers = workers(2)) {
+      for (int stage = 0; stage < 50; stage++) {
+        workers.run(NOTHING);
+      }
+    }
+  }
+
+  @Test
+  void writesThatAnExecutorHasDroppedAreReadFromTheShuffle() {
+    Stage evicting = (shard, mail, tally) -> WriteCache.put(new WriteCache.Key(0, 0), 0, null);
+    List<Map<String, Long>> tallies = new ArrayList<>();
+    try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
+      for (int stage = 0; stage < STAGES; stage++) {
+        tallies.add(workers.run(evicting).sums());
+      }
+    }
+    assertThat(tallies).isEqualTo(inAPlainLoop(TWO_HOPS_ABOVE));
+  }
+
+  @Test
+  void anExecutorHasOneRelayAndFetchesFromFewOthers() {
+    List<String> executors = IntStream.range(0, 400).mapToObj(shard -> "" + shard % 100).toList();
+    RelayGrid grid = new RelayGrid(executors, 135, 4);
+    Map<String, Set<String>> sources = new HashMap<>();
+    for (int from = 0; from < executors.size(); from++) {
+      for (int to = 0; to < executors.size(); to++) {
+        int relay = grid.relayOf(new Packet(from, to, 0, 0, new byte[0]));
+        String via = executors.get(grid.hostShardOf(relay));
+        sources.computeIfAbsent(via, any -> new HashSet<>()).add(executors.get(from));
+        sources.computeIfAbsent(executors.get(to), any -> new HashSet<>()).add(via);
+      }
+    }
+    assertThat(sources.values()).allSatisfy(set -> assertThat(set).hasSizeLessThanOrEqualTo(20));
+    assertThat(IntStream.range(0, grid.size()).map(grid::hostShardOf).mapToObj(executors::get))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRelayThatHandsItsMailOnInPartsLosesNone() {
+    List<Packet> packets =
+        IntStream.range(0, 100).mapToObj(i -> new Packet(i, i % 3, 0, 0, new byte[i])).toList();
+    List<Tuple2<Integer, byte[]>> batches = new ArrayList<>();
+    PacketBatches.regroup(PacketBatches.encode(packets, Packet::from), Packet::to, 500)
+        .forEachRemaining(batches::add);
+    assertThat(batches)
+        .hasSizeGreaterThan(3)
+        .allSatisfy(batch -> assertThat(decode(batch._2())).allMatch(p -> p.to() == batch._1()));
+    assertThat(batches.stream().flatMap(batch -> decode(batch._2()).stream()).map(Packet::from))
+        .containsExactlyInAnyOrderElementsOf(packets.stream().map(Packet::from).toList());
   }
 
   @Test

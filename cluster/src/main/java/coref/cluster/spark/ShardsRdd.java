@@ -11,7 +11,6 @@ import coref.store.Segment;
 import coref.store.epoch.ShardTask;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
@@ -31,16 +30,11 @@ final class ShardsRdd extends RDD<ShardRunner> {
 
   private final transient Manifest base;
   private final transient long attempt;
-  private final transient IntFunction<List<String>> locations;
 
-  /**
-   * @param locations is asked whenever Spark submits a stage, also one that it has to run again
-   */
-  ShardsRdd(SparkContext spark, Manifest base, long attempt, IntFunction<List<String>> locations) {
+  ShardsRdd(SparkContext spark, Manifest base, long attempt) {
     super(spark, seq(List.<Dependency<?>>of()), ClassTag.apply(ShardRunner.class));
     this.base = base;
     this.attempt = attempt;
-    this.locations = locations;
   }
 
   private record StoredShard(int index, int shards, long attempt, byte[] segments)
@@ -68,11 +62,6 @@ final class ShardsRdd extends RDD<ShardRunner> {
   @Override
   public Iterator<ShardRunner> compute(Partition shard, TaskContext context) {
     return seq(List.of((ShardRunner) shard)).iterator();
-  }
-
-  @Override
-  public Seq<String> getPreferredLocations(Partition shard) {
-    return seq(locations.apply(shard.index()));
   }
 
   private static <T> Seq<T> seq(List<T> list) {

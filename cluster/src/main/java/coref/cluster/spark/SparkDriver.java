@@ -144,7 +144,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     stageFailed = false;
     Locality locality = new Locality(executors, placement.get(), slowNodes.nodes());
     return new Attempt(
-        new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts, locality::of).toJavaRDD()),
+        new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts).toJavaRDD(), locality::of),
         locality);
   }
 

@@ -4,6 +4,7 @@ import coref.cluster.node.Jvm;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
 import coref.model.BadInputException;
+import coref.spark.SparkWorkers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -75,6 +76,8 @@ final class SparkSettings {
     }
     settings.put("spark.plugins", NodePlugin.class.getName());
     settings.put(NODE_FOLDER, node.dir());
+    settings.put(
+        SparkWorkers.WRITE_CACHE_PER_CORE, ExecutorJvm.heapMb(node) / 8 / node.cores() + "m");
     if (externalMaster(node).isPresent()) {
       settings.put("spark.executor.memory", ExecutorJvm.heapMb(node) + "m");
       settings.put("spark.executor.extraClassPath", Jvm.classPathWithout(ExecutorJvm::isSparks));
