@@ -21,7 +21,7 @@ So room for what has been acknowledged must never be given to anything else.
 ## What we built
 
 - **Gateways** acknowledge one mention for each 10 KiB of their disk beyond the last 512 MiB, and then answer 429. That now holds for a single request too, and in `coref serve`.
-- **An epoch measures** the disks in a stage of its own (`MeasureRoom`), at most every ten seconds. The distributor's own disk had stood for all. The fullest quarter
+- **An epoch measures** the disks in its first stage (`MeasureRoom`; that had a stage of its own at first). The distributor's own disk had stood for all. The fullest quarter
   does not count, or one node with a foreign file on its disk would stop compaction everywhere.
 - **`Rations`** sets aside the cut's need. The refit's slice may take half of the rest; the other half is for what gateways accept meanwhile. Compaction gets all that is left.
 - **A refit waits** without its slice, and keeps the earlier ones up to date. After three minutes in which it would not have fitted even alone, or five failures of one slice, it is given up and its files are freed.

@@ -66,7 +66,6 @@ final class EpochBuilder {
   private final Resolver resolver;
   private final Rations rations;
   private final AttemptLog attempts;
-  private Rations.Ration ration;
 
   EpochBuilder(
       Site site,
@@ -124,8 +123,9 @@ final class EpochBuilder {
     // Attempts are counted from the published epoch, also if a restore passes over numbers.
     attempts.follow(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
-      Manifest next = new Attempt(base, cut, refitRequests, expectedCorpus).build();
-      rations.built(ration, next.report().bytesWritten() > 0);
+      Attempt attempt = new Attempt(base, cut, refitRequests, expectedCorpus);
+      Manifest next = attempt.build();
+      rations.built(attempt.ration(), next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       rations.failed(base);
@@ -145,7 +145,7 @@ final class EpochBuilder {
       throws IOException {
     Attempt attempt = new Attempt(base, cut, base.refitRequests(), 0);
     Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, urgency);
-    next.ifPresent(built -> rations.built(ration, built.report().bytesWritten() > 0));
+    next.ifPresent(built -> rations.built(attempt.ration(), built.report().bytesWritten() > 0));
     return next;
   }
 
@@ -167,6 +167,8 @@ final class EpochBuilder {
     private final Tally totals = new Tally();
     private Manifest built;
     private boolean first = true;
+    private LongSupplier room;
+    private Rations.Ration ration;
 
     Attempt(Manifest base, Cut cut, long refitRequests, long expectedCorpus) throws IOException {
       this.base = base;
@@ -198,9 +200,8 @@ final class EpochBuilder {
         AtomicBoolean writing = new AtomicBoolean();
         Workers yielding =
             new PreemptibleWorkers(workers, () -> !writing.get() && urgency.isWorkWaiting());
-        Pipeline pipeline = new Pipeline(new BoundedWorkers(yielding, search.taskBytes()));
-        ration = rations.draw(pipeline, built, 0);
-        if (ration.slack() < Compactor.CRAMPED || ration.mergedBytes() < sliceBytes) {
+        Pipeline pipeline = beginPass(new BoundedWorkers(yielding, search.taskBytes()));
+        if (ration().slack() < Compactor.CRAMPED || ration().mergedBytes() < sliceBytes) {
           throw new IdleScheduler.NoRoomException();
         }
         Resolution before = base.resolution();
@@ -252,7 +253,7 @@ final class EpochBuilder {
       long taskBytes = action == Action.ABANDON_REFIT ? Long.MAX_VALUE : search.taskBytes();
       boolean refit = last && refitRequests > base.refitRequests();
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        Pipeline pipeline = new Pipeline(new BoundedWorkers(workers, taskBytes));
+        Pipeline pipeline = beginPass(new BoundedWorkers(workers, taskBytes));
         Outcome outcome = resolve(pipeline, Pass.of(first, last), taken, refit);
         // A refit ends most loads, and its review would leave their merges to the first days.
         Refit underWay = outcome.resolution().refit();
@@ -264,7 +265,7 @@ final class EpochBuilder {
     /** Writes the segments of a pass, on which the next builds. */
     private void commit(
         Outcome outcome, Pipeline pipeline, EpochWorkers workers, boolean unhurried) {
-      Compactor.Limits limits = limits(ration.mergedBytes());
+      Compactor.Limits limits = limits(ration().mergedBytes());
       Tally written = write(pipeline, unhurried ? limits.unhurried() : limits);
       built = assemble(outcome, written, pipeline, workers.reports());
       first = false;
@@ -278,7 +279,7 @@ final class EpochBuilder {
       Recovery nothing = new Recovery(Action.RESOLVE, KeyRange.NONE, null);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         new Census(source, KeyRange.NONE, 0).runOn(workers);
-        Pipeline pipeline = new Pipeline(workers);
+        Pipeline pipeline = beginPass(workers);
         resolve(pipeline, Pass.EARLIER, source.within(KeyRange.NONE).during(nothing), false);
         pipeline.defer(new WriteOneRow());
         discard(write(pipeline, limits(0)));
@@ -320,21 +321,37 @@ final class EpochBuilder {
       return share.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(share.keys());
     }
 
+    private Pipeline beginPass(Workers workers) {
+      MeasureRoom measuring = new MeasureRoom(workers);
+      Pipeline pipeline = new Pipeline(measuring);
+      room = () -> measuring.forEachShard(pipeline);
+      ration = null;
+      return pipeline;
+    }
+
+    /** The pass's. It is drawn when first needed, so that measuring takes no stage of its own. */
+    Rations.Ration ration() {
+      if (ration == null) {
+        ration = rations.draw(room.getAsLong(), built, mentions);
+      }
+      return ration;
+    }
+
+    /** A refit that switched tables between two passes would forget where mentions came from. */
+    private RefitRoom refitRoom(Pass pass) {
+      RefitRoom verdict = ration().refit();
+      return pass == Pass.EARLIER && verdict == RefitRoom.ENOUGH ? RefitRoom.NOT_YET : verdict;
+    }
+
     private Outcome resolve(Pipeline pipeline, Pass pass, Source taken, boolean refit) {
-      ration = rations.draw(pipeline, built, mentions);
-      // A refit that switched tables between two passes would forget where mentions came from.
-      boolean waits = pass == Pass.EARLIER && ration.refit() == RefitRoom.ENOUGH;
-      models.follow(
-          built,
-          waits ? RefitRoom.NOT_YET : ration.refit(),
-          first || base.resolution().mentions() == 0);
+      models.follow(built, () -> refitRoom(pass), first || base.resolution().mentions() == 0);
       Resolution previous = built.resolution().stillAt(base.resolution());
       return site.host(
           () -> resolver.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));
     }
 
     private Compactor.Limits limits(long mergedBytes) {
-      return Compactor.Limits.DEFAULT.within(mergedBytes / FAMILIES_AT_ONCE, ration.slack());
+      return Compactor.Limits.DEFAULT.within(mergedBytes / FAMILIES_AT_ONCE, ration().slack());
     }
 
     private Tally write(Pipeline pipeline, Compactor.Limits limits) {

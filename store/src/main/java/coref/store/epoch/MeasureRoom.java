@@ -2,40 +2,94 @@ package coref.store.epoch;
 
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
+import coref.inference.stage.Sharding;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 
 /**
- * Asks the workers how much room their disks have. It is no function of the rows, and need not be:
- * it writes and sends nothing, and the distributor takes one answer for each shard.
+ * Workers whose first stage also finds out how much room their disks have. That is no function of
+ * the rows, and need not be: it writes and sends nothing, and is taken out of the stage's tally.
  */
-record MeasureRoom() implements Stage {
-  private static final long THIS_PROCESS = UUID.randomUUID().getLeastSignificantBits();
+final class MeasureRoom implements Workers {
+  private static final String THIS_PROCESS = UUID.randomUUID().toString();
+  private static final String ROOM = "room at ";
+  private static final String SHARDS = "shards at ";
+
+  private final Workers workers;
+  private Long forEachShard;
+
+  MeasureRoom(Workers workers) {
+    this.workers = workers;
+  }
+
+  @Override
+  public Sharding sharding() {
+    return workers.sharding();
+  }
+
+  @Override
+  public Tally run(Stage stage) {
+    if (forEachShard != null) {
+      return workers.run(stage);
+    }
+    Tally tally = workers.run(new Measuring(stage));
+    Tally own = new Tally();
+    List<Long> rooms = new ArrayList<>();
+    tally
+        .sums()
+        .forEach(
+            (name, sum) -> {
+              if (name.startsWith(ROOM)) {
+                rooms.add(sum / tally.get(SHARDS + name.substring(ROOM.length())));
+              } else if (!name.startsWith(SHARDS)) {
+                own.add(name, sum);
+              }
+            });
+    tally.notes().forEach(own::note);
+    Collections.sort(rooms);
+    forEachShard = rooms.get(rooms.size() / 4) * rooms.size() / sharding().shards();
+    return own;
+  }
 
   /**
    * A shard's part of the room, if all nodes had what three quarters of them have. The others do
    * not count, since bookies and tasks pass over a node that is full.
+   *
+   * @param outer workers that pass their stages on to these. If they have run none, they run one
    */
-  static long forEachShard(Workers workers) {
-    Map<Long, Long> byProcess = new HashMap<>();
-    for (byte[] note : workers.run(new MeasureRoom()).notes()) {
-      ByteReader in = new ByteReader(note);
-      byProcess.put(in.fixed64(), in.varint());
+  long forEachShard(Workers outer) {
+    if (forEachShard == null) {
+      outer.run(new Nothing());
     }
-    List<Long> rooms = byProcess.values().stream().sorted().toList();
-    return rooms.get(rooms.size() / 4) * rooms.size() / workers.sharding().shards();
+    return forEachShard;
   }
 
-  @Override
-  public void run(Shard shard, Mail mail, Tally tally) {
-    long room = Site.current().segments().room();
-    tally.note(new ByteWriter().fixed64(THIS_PROCESS).varint(room).toBytes());
+  private record Measuring(Stage stage) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      tally.add(ROOM + THIS_PROCESS, Site.current().segments().room());
+      tally.add(SHARDS + THIS_PROCESS, 1);
+      stage.run(shard, mail, tally);
+    }
+
+    @Override
+    public String name() {
+      return stage.name();
+    }
+  }
+
+  private record Nothing() implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {}
+
+    @Override
+    public String name() {
+      return MeasureRoom.class.getSimpleName();
+    }
   }
 }

@@ -3,7 +3,6 @@ package coref.store.epoch;
 import coref.inference.rounds.RefitRoom;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
-import coref.inference.stage.Workers;
 import coref.store.DiskReserve;
 import coref.store.Family;
 import coref.store.Manifest;
@@ -38,9 +37,6 @@ final class Rations {
   /** So is one whose slice has failed so often, for whatever reason. */
   private static final int MOST_FAILED_SLICES = 5;
 
-  /** Epochs that are shorter than this hardly change the disks, and are spared the stage. */
-  private static final Duration MEASURE_EVERY = Duration.ofSeconds(10);
-
   /**
    * A mention's mail, and three copies of what it writes. Gateways allow for more, so that
    * compaction has room under the heaviest ingest.
@@ -67,8 +63,6 @@ final class Rations {
 
   private final int copies;
   private final LongSupplier clock;
-  private long room;
-  private long measuredAt;
   private Long noRoomSince;
   private long builtAt;
   private int failures;
@@ -85,15 +79,14 @@ final class Rations {
     this.clock = clock;
     untidy = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
     builtAt = clock.getAsLong();
-    measuredAt = builtAt - MEASURE_EVERY.toNanos();
   }
 
-  /** Runs before the first stage of an attempt. */
-  Ration draw(Workers workers, Manifest base, long mentions) {
-    if (failures > 0 || hasPassed(MEASURE_EVERY, measuredAt)) {
-      room = MeasureRoom.forEachShard(workers);
-      measuredAt = clock.getAsLong();
-    }
+  /**
+   * Call it once for each pass of an attempt.
+   *
+   * @param room for each shard, as the pass began
+   */
+  Ration draw(long room, Manifest base, long mentions) {
     int shards = base.sharding().shards();
     long spare = Math.max(0, room - mentions * BYTES_PER_MENTION / shards);
     Refit refit = base.resolution().refit();

@@ -48,7 +48,7 @@ final class RebuildPasses implements Rebuild.Passes {
     this.base = base;
     this.stacks = base.segments();
     this.published = blobsOf(stacks);
-    models.follow(base, RefitRoom.ENOUGH, true);
+    models.follow(base, () -> RefitRoom.ENOUGH, true);
   }
 
   Models models() {

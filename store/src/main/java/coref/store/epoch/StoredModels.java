@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
@@ -25,13 +26,13 @@ public final class StoredModels implements Models {
   private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
 
   private long epoch;
-  private RefitRoom room;
+  private transient Supplier<RefitRoom> room;
   private boolean refitAtOnce;
 
   StoredModels() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
-  void follow(Manifest base, RefitRoom room, boolean refitAtOnce) {
+  void follow(Manifest base, Supplier<RefitRoom> room, boolean refitAtOnce) {
     this.refitAtOnce = refitAtOnce;
     this.epoch = base.epoch() + 1;
     this.room = room;
@@ -39,7 +40,7 @@ public final class StoredModels implements Models {
 
   @Override
   public RefitRoom roomForRefit() {
-    return room;
+    return room.get();
   }
 
   @Override

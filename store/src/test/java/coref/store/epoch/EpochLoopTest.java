@@ -217,7 +217,7 @@ final class EpochLoopTest {
     assertThat(latest.epoch()).isEqualTo(1);
     assertThat(latest.resolution().mentions()).isEqualTo(41);
     assertThat(idsIn(latest)).containsExactlyInAnyOrderElementsOf(ids);
-    assertThat(latest.report().stages()).hasSize(4);
+    assertThat(latest.report().stages()).hasSize(3);
   }
 
   @Test
