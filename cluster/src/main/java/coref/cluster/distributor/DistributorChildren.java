@@ -15,6 +15,8 @@ public final class DistributorChildren {
   /** Spark refuses to start in less than 450 MB. A candidate touches little of it. */
   private static final int MIN_HEAP_MB = 512;
 
+  private static final int YOUNG_MB_PER_CORE = 48;
+
   private DistributorChildren() {}
 
   /**
@@ -23,8 +25,10 @@ public final class DistributorChildren {
    * @param candidateMain a class whose main method calls {@link Candidate#stand}
    */
   public static List<Child> of(NodeConfig node, Class<?> candidateMain) {
+    int heapMb = Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);
     List<String> options = new ArrayList<>(Jvm.SHRINK_HEAP_AT_ONCE);
-    options.add("-Xmn48m");
+    // Spark's cipher allocates 64 KB for each message, and every collection stops the scheduler.
+    options.add("-Xmn" + Math.min(heapMb / 4, YOUNG_MB_PER_CORE * node.cores()) + "m");
     if (node.cores() == 1) {
       // Optimizing Spark's scheduler took a third of a driver's time, on the executor's only core.
       options.add(Jvm.QUICK_COMPILER_ONLY);
@@ -34,7 +38,7 @@ public final class DistributorChildren {
         new Child(
             "distributor",
             candidateMain,
-            Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100),
+            heapMb,
             options,
             // Otherwise Spark searches the network interfaces for an address of its own.
             Map.of("SPARK_LOCAL_IP", node.address().host()),
