@@ -31,8 +31,8 @@ public final class DiskReserve {
    */
   private static final long BULK_BYTES_PER_MENTION = 1536;
 
-  /** The messages of one pass, which are deleted before the next. */
-  private static final long PASS_BYTES_PER_MENTION = 3 << 10;
+  /** The messages of one pass, which are deleted before the next. It may be two epochs' worth. */
+  private static final long PASS_BYTES_PER_MENTION = 4 << 10;
 
   private DiskReserve() {}
 
@@ -46,9 +46,9 @@ public final class DiskReserve {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
   }
 
-  /** The same for a bulk load, whose passes take so many mentions for each node. */
-  public static long bulkMentionsThatFit(long room, long passMentions) {
-    long spare = room - COMPACTION_BYTES - passMentions * PASS_BYTES_PER_MENTION;
+  /** The same for a bulk load, if so many mentions for each node fill an epoch. */
+  public static long bulkMentionsThatFit(long room, long fullMentions) {
+    long spare = room - COMPACTION_BYTES - fullMentions * PASS_BYTES_PER_MENTION;
     return Math.max(0, spare) / BULK_BYTES_PER_MENTION;
   }
 

@@ -49,6 +49,11 @@ final class Bursts {
   /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */
   private static final double MIN_LOAD_GROWTH = 0.125;
 
+  /** A bulk load's log has many streams, and its rate varies from one window to the next. */
+  private static final int WINDOWS_A_BULK_LOOK = 10;
+
+  private static final int MAX_BULK_LOOKS = 150;
+
   private static final int EPOCH_TO_WAIT = 25;
   private static final int WINDOWS_FOR_A_RETRY = 8;
 
@@ -131,6 +136,22 @@ final class Bursts {
     return (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
   }
 
+  /**
+   * Only in a bulk load can a cut be larger than two epochs. What it leaves to the next cut costs a
+   * third more, so it waits for as long as the feeds are fast. The gateways' limit ends that.
+   */
+  private Cut awaitBulk(Cut published, Cut cut, int shards)
+      throws IOException, InterruptedException {
+    boolean fast = search.passes(cut.mentionsSince(published), shards) > 2;
+    for (int looks = 0; fast && looks < MAX_BULK_LOOKS; looks++) {
+      Thread.sleep(WINDOWS_A_BULK_LOOK * window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      fast = cut.mentionsSince(before) >= (long) WINDOWS_A_BULK_LOOK * FLOOD * shards;
+    }
+    return cut;
+  }
+
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
   Cut awaitEnd(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
     if (window.isZero()) {
@@ -138,7 +159,7 @@ final class Bursts {
     }
     if (search.isFull(cut.mentionsSince(published), shards)) {
       wasBurst = true;
-      return cut;
+      return awaitBulk(published, cut, shards);
     }
     MILLISECONDS.sleep(retryMillis);
     long unwatched = unwatchedFor.dividedBy(window);

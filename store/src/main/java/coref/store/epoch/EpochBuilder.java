@@ -176,10 +176,9 @@ final class EpochBuilder {
       this.refitRequests = refitRequests;
       this.expectedCorpus = expectedCorpus;
       this.mentions = cut.mentionsSince(base.cut());
-      int shards = base.sharding().shards();
-      boolean mayFit = expectedCorpus > 0 || !search.isFull(base.resolution().mentions(), shards);
+      long held = base.resolution().mentions();
       LogSource log = LogSource.between(base.cut(), cut);
-      this.plan = new PassPlan(log, search.passes(mentions, shards), mayFit);
+      this.plan = PassPlan.of(log, held, expectedCorpus > 0, search, base.sharding().shards());
       this.source = log;
       Resolution start =
           base.resolution().afterRetryRequests(site.storage().pointer().retryRequests());

@@ -71,6 +71,10 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
     return stretches.isEmpty();
   }
 
+  long mentions() {
+    return stretches.stream().mapToLong(Stretch::mentions).sum();
+  }
+
   long entries() {
     return stretches.stream().mapToLong(stretch -> stretch.end - stretch.first).sum();
   }
@@ -143,7 +147,7 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
 
   /** The entries that one of so many tasks reads. */
   private List<Stretch> stretchesOf(int part, int parts) {
-    long total = stretches.stream().mapToLong(Stretch::mentions).sum();
+    long total = mentions();
     List<Stretch> own = new ArrayList<>();
     long before = 0;
     for (Stretch stretch : stretches) {

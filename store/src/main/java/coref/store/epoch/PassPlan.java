@@ -1,5 +1,6 @@
 package coref.store.epoch;
 
+import coref.inference.rounds.Settings;
 import coref.inference.rounds.Source;
 import coref.store.NamePartitioner;
 import coref.store.Share;
@@ -15,6 +16,28 @@ import coref.store.Share;
  */
 record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
   private static final int MIN_PASSES_BY_NAME = 4;
+
+  /** An epoch that doubles the corpus does not attach, and sends so much less for a mention. */
+  private static final double UNATTACHED_PASS = 1.6;
+
+  /**
+   * @param held how many mentions the corpus has
+   * @param refits whether the epoch begins with a fit, whatever the corpus
+   */
+  static PassPlan of(LogSource cut, long held, boolean refits, Settings search, int shards) {
+    boolean sampleFirst = refits || !search.isFull(held, shards);
+    long mentions = cut.mentions();
+    int larger = search.passes((long) (mentions / UNATTACHED_PASS), shards);
+    return mentions > held && goesByName(cut, larger)
+        ? new PassPlan(cut, larger, sampleFirst)
+        : new PassPlan(cut, search.passes(mentions, shards), sampleFirst);
+  }
+
+  /** Few entries would make uneven passes. */
+  private static boolean goesByName(LogSource cut, int passes) {
+    return passes >= MIN_PASSES_BY_NAME
+        && cut.entries() >= (long) passes * NamePartitioner.PARTITIONS;
+  }
 
   /** Whether the share leaves out some names. No model may be fitted until all have been read. */
   boolean isByName(Share share) {
@@ -34,10 +57,7 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
   }
 
   private boolean isPlanned(Share share) {
-    // Few entries would make uneven passes.
-    return passes >= MIN_PASSES_BY_NAME
-        && cut.entries() >= (long) passes * NamePartitioner.PARTITIONS
-        && share.every() > 1;
+    return goesByName(cut, passes) && share.every() > 1;
   }
 
   private Source pass(int index) {

@@ -33,7 +33,7 @@ final class PassPlanTest {
   private static final int REQUESTS = 6;
 
   /** Five passes take the requests. */
-  private static final Settings SEARCH = Settings.STANDARD.withFullMentions(160);
+  private static final Settings SEARCH = Settings.STANDARD.withFullMentions(100);
 
   @TempDir Path folder;
   private LocalSite local;
