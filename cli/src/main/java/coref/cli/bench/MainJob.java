@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  * already, or some of its days, goes on from there.
  */
 public final class MainJob {
-  private static final int REQUEST_MENTIONS = 2000;
+  private static final int REQUEST_MENTIONS = 5000;
   private static final long POLL_MILLIS = 25;
 
   /** How long to wait for the next epoch. */

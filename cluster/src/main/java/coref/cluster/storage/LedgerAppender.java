@@ -42,6 +42,9 @@ final class LedgerAppender implements IngestLog.Appender {
   /** Only whole streams are trimmed, so they are kept short. */
   private static final long STREAM_BYTES = 32 << 20;
 
+  /** A bulk load is trimmed all at once, and every cut lists its streams until then. */
+  private static final long PARTITIONED_STREAM_BYTES = 128 << 20;
+
   /** Enough for an election, and to replace a silent bookie. A new stream might choose it again. */
   private static final Duration GROUP_DEADLINE = Duration.ofSeconds(9);
 
@@ -160,7 +163,8 @@ final class LedgerAppender implements IngestLog.Appender {
 
   /** The open stream may have been sealed meanwhile, which is no reason to refuse the group. */
   private boolean tryCommitToOpenStream(List<Append> group, long deadline) {
-    if (ledger != null && ledger.getLength() < STREAM_BYTES) {
+    long maxBytes = group.get(0).batches().size() > 1 ? PARTITIONED_STREAM_BYTES : STREAM_BYTES;
+    if (ledger != null && ledger.getLength() < maxBytes) {
       try {
         commit(group, deadline);
         return true;

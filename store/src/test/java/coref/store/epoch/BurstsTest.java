@@ -96,6 +96,14 @@ class BurstsTest {
     assertThat(taken(bursts, 64_000)).isEqualTo(64_000);
   }
 
+  @Test
+  void aBulkLoadIsWaitedForUntilItsFeedsSlowDown() throws Exception {
+    IngestLog log = new GrowingLog(LongStream.of(90_000, 80_000, 70_000, 90_000).iterator());
+    Bursts bursts = new Bursts(log, WINDOW, Settings.STANDARD.withFullMentions(2000));
+    assertThat(taken(bursts, 128_000)).isEqualTo(128_000);
+    assertThat(taken(bursts, 200_000)).isEqualTo(440_000);
+  }
+
   @ParameterizedTest
   @CsvSource(
       textBlock =
