@@ -5,6 +5,7 @@ import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Owner.SuperEntity;
+import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -17,11 +18,15 @@ import java.util.List;
  * The commonest super-entity of a day: an old entity, and new mentions that would gain by joining
  * it. Each is a proposal whose exact delta the owner computes again, since others may have joined
  * first. If all gain and none contradicts, that needs only the entity's sum. Otherwise the sampler
- * takes the entity apart into its mentions, and may also split it.
+ * takes the entity apart into its mentions, and may also split it. So it does when the size passes
+ * a power of two, if some part is only loosely held.
  */
 final class Attachment {
   private static final Comparator<Visit> BEST_FIRST =
       Comparator.comparingLong(Visit::gain).reversed().thenComparingLong(Visit::entity);
+
+  /** If every part would cost this much to take away, the sampler hardly ever finds a split. */
+  private static final long FIRM_HOLD = 5L * Model.NAT;
 
   private final StoredEntity host;
   private final List<Visit> visits;
@@ -54,8 +59,7 @@ final class Attachment {
     List<Part> parts = new ArrayList<>(host.parts());
     parts.addAll(mentions);
     long size = host.size() + mentions.size();
-    boolean resized = size > 2 && Long.highestOneBit(size) != Long.highestOneBit(host.size());
-    if (resized || !Sealing.areFew(parts)) {
+    if (!Sealing.areFew(parts)) {
       return false;
     }
     Summary sum = host.ownSum();
@@ -67,14 +71,26 @@ final class Attachment {
         return false;
       }
     }
+    boolean resized = size > 2 && Long.highestOneBit(size) != Long.highestOneBit(host.size());
+    if (resized && !holdsFirmly(sum, parts)) {
+      return false;
+    }
     owner.attach(host, mentions, new Whole(parts, sum, false));
-    LongSet keys = new LongOpenHashSet(Part.keysOf(mentions));
-    visits.forEach(visit -> keys.removeAll(LongArrayList.wrap(visit.keys())));
+    // The index lists its rank under each key, so a new rank goes to all of them.
+    boolean reranked = Postings.rank(size) != Postings.rank(host.size());
+    LongSet keys = new LongOpenHashSet(Part.keysOf(reranked ? parts : mentions));
+    if (!reranked) {
+      visits.forEach(visit -> keys.removeAll(LongArrayList.wrap(visit.keys())));
+    }
     keys.addAll(probes);
     owner
         .postings(host.id(), host.id(), sum.signature())
         .tell(Postings.News.HOLDS, keys.toLongArray(), Postings.rank(size), probes::contains);
     return true;
+  }
+
+  private static boolean holdsFirmly(Summary sum, List<Part> parts) {
+    return parts.stream().allMatch(part -> sum.hold(part.summary()) >= FIRM_HOLD);
   }
 
   private void sample() {

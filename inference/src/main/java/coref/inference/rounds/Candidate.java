@@ -35,6 +35,9 @@ final class Candidate {
    */
   private static final double VOTES_PER_MISMATCH = 0.45;
 
+  /** Beside a candidate that stands out, more than the vote of any one key. */
+  private static final double VOTES_PER_MISMATCH_IF_CLEAR = 0.75;
+
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
   private double votes;
@@ -64,10 +67,11 @@ final class Candidate {
         most = Math.max(most, candidate.votes);
       }
     }
+    double perMismatch = most >= CLEAR ? VOTES_PER_MISMATCH_IF_CLEAR : VOTES_PER_MISMATCH;
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
       if (candidate.votes >= Math.min(ENOUGH, LEAST_SHARE * most)
-          && candidate.votes >= VOTES_PER_MISMATCH * candidate.mismatches) {
+          && candidate.votes >= perMismatch * candidate.mismatches) {
         best.add(candidate);
       }
     }

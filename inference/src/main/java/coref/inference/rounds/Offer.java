@@ -26,16 +26,26 @@ record Offer(Context context) implements Stage {
    * A copy of an entity.
    *
    * @param keys some that it shares with the candidate, the rarest first
+   * @param votes see {@link Candidate}
    * @param close whether they share so much that, if they do not merge, a part may be misplaced
    * @param row all of it if they are close, and otherwise only its sum
    */
-  record Copy(long entity, long[] keys, boolean close, byte[] row) {
+  record Copy(long entity, long[] keys, float votes, boolean close, byte[] row) {
+    private static final float STEPS_PER_VOTE = 16;
+
     void send(long candidate, Mail mail) {
-      mail.post(Channels.OFFERS, candidate).key(entity).keys(keys).varint(close ? 1 : 0).bytes(row);
+      mail.post(Channels.OFFERS, candidate)
+          .key(entity)
+          .keys(keys)
+          .varint((long) (votes * STEPS_PER_VOTE) << 1 | (close ? 1 : 0))
+          .bytes(row);
     }
 
     static Copy read(ByteReader in) {
-      return new Copy(in.key(), in.keys(), in.varint() == 1, in.bytes());
+      long entity = in.key();
+      long[] keys = in.keys();
+      int packed = in.count();
+      return new Copy(entity, keys, (packed >> 1) / STEPS_PER_VOTE, (packed & 1) == 1, in.bytes());
     }
   }
 
@@ -67,7 +77,8 @@ record Offer(Context context) implements Stage {
     for (int place = 0; place < best.size(); place++) {
       Candidate candidate = best.get(place);
       boolean close = place < MOST_CLOSE && candidate.votes() >= CLOSE;
-      new Copy(entity, candidate.keys(), close, close ? row : head).send(candidate.entity(), mail);
+      new Copy(entity, candidate.keys(), (float) candidate.votes(), close, close ? row : head)
+          .send(candidate.entity(), mail);
     }
     return best.size();
   }

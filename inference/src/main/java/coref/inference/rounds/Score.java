@@ -31,6 +31,15 @@ record Score(Context context) implements Stage {
   /** How many sub-entities of each side are tried for one offer. */
   private static final int SUB_ENTITIES = 3;
 
+  /** A sub-entity of more parts than this hardly ever changes sides by itself. */
+  private static final int MAX_MOVING_PARTS = 4;
+
+  /**
+   * Trying parts means unpacking them all. They seldom leave an entity whose score for each mention
+   * is above this, times the votes of the keys that it shares with the other side.
+   */
+  private static final long COHESION_PER_VOTE = 20L * Model.NAT;
+
   /** A merge that loses less than this may pay once a newcomer has joined another entity. */
   private static final long NEAR = 15L * Model.NAT;
 
@@ -129,8 +138,8 @@ record Score(Context context) implements Stage {
       return merge;
     }
     return merge
-        .or(visitor.defection(keys, host, effort))
-        .or(host.defection(keys, visitor, effort));
+        .or(visitor.defection(copy, host, effort))
+        .or(host.defection(copy, visitor, effort));
   }
 
   /** One end of an edge. */
@@ -149,10 +158,14 @@ record Score(Context context) implements Stage {
     }
 
     /** The best of a few moves to the other side, each of the holders of one shared key. */
-    Prospect defection(long[] keys, Side other, Effort effort) {
+    Prospect defection(Offer.Copy copy, Side other, Effort effort) {
       Prospect best = new Prospect(0, 0, false);
+      if (summary.score() >= COHESION_PER_VOTE * copy.votes() * (summary.size() - 1)) {
+        return best;
+      }
+      long[] keys = copy.keys();
       LongSet tried = new LongArraySet();
-      for (int i = 0; i < keys.length && summary.size() > 1 && tried.size() < SUB_ENTITIES; i++) {
+      for (int i = 0; i < keys.length && tried.size() < SUB_ENTITIES; i++) {
         long parts = holdersOf(keys[i]);
         if (isWorthTrying(parts) && tried.add(parts)) {
           Summary leaving = subEntities.computeIfAbsent(parts, this::sumOf);
@@ -166,10 +179,15 @@ record Score(Context context) implements Stage {
       return best;
     }
 
-    /** Some but not all; and in a large entity one sealed part, since sums of them are dear. */
+    /**
+     * The lesser half at most; and in a large entity one sealed part, since sums of them are dear.
+     */
     private boolean isWorthTrying(long parts) {
       int count = Long.bitCount(parts);
-      return count > 0 && count < entity.parts().size() && (count == 1 || summary.size() <= 256);
+      return count > 0
+          && count <= Math.min(MAX_MOVING_PARTS, (entity.parts().size() + 1) / 2)
+          && count < entity.parts().size()
+          && (count == 1 || summary.size() <= 256);
     }
 
     /** The parts that hold the key, one bit each. Sealing keeps parts few enough. */

@@ -8,6 +8,8 @@ import coref.inference.People;
 import coref.inference.batch.Resolver;
 import coref.inference.rounds.Postings.News;
 import coref.inference.rounds.Postings.Posting;
+import coref.inference.rows.Lookup;
+import coref.inference.stage.Sharding;
 import coref.model.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +42,19 @@ final class AttachmentTest {
     resolver.resolve(send(marias("new", 1)));
     assertThat(Audit.of(resolver, corpus)).containsEntry("new0", entity);
     assertThat(retired).hasValue(0);
+  }
+
+  @Test
+  void anEntityThatGrowsToANewRankIsListedWithItUnderAllOfItsKeys() {
+    resolver.resolve(send(marias("old", 7)));
+    resolver.resolve(send(marias("new", 1)));
+    for (long hash : MODEL.summarize(corpus.get("old0")).keys()) {
+      long key = Sharding.shortKey(hash);
+      Lookup index = resolver.at(key);
+      assertThat(Block.of(index.rows().get(index.tables().keys(), key), List.of()).listed())
+          .map(Posting::rank)
+          .containsExactly(Postings.rank(8));
+    }
   }
 
   @Test

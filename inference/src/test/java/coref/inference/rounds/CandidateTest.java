@@ -38,6 +38,16 @@ final class CandidateTest {
   }
 
   @Test
+  void besideACandidateThatStandsOutNoOneKeyOutweighsAMismatch() {
+    List<Pair> pairs = new ArrayList<>(List.of(new Pair(0, 2, new long[] {1}, new byte[] {1})));
+    assertThat(Candidate.best(pairs)).hasSize(1);
+    for (long key = 1; key <= 3; key++) {
+      pairs.add(new Pair(key, 2, new long[] {2}));
+    }
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(2L);
+  }
+
+  @Test
   void anOutdatedSignatureUnderOneKeyDoesNotCount() {
     List<Pair> pairs = new ArrayList<>();
     pairs.add(new Pair(0, 6, new long[] {1}, new byte[] {0}));

@@ -4,9 +4,8 @@ import coref.model.Hashes;
 import coref.model.factors.Keys.Kind;
 import coref.model.features.Nicknames;
 import coref.model.features.Words;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** The part of {@link Keys} that follows from a name, worked out once for all who bear it. */
 final class NameKeys {
@@ -84,10 +83,11 @@ final class NameKeys {
         middle && name.words[words - 2].length() > 1
             ? new NameKeys(withoutLastWord(name), weights)
             : null;
-    aliasKeys =
-        Stream.iterate(name.alias, Objects::nonNull, alias -> alias.alias)
-            .mapToLong(alias -> wholeKey(alias, weights))
-            .toArray();
+    LongArrayList aliases = new LongArrayList(0);
+    for (Wording alias = name.alias; alias != null; alias = alias.alias) {
+      aliases.add(wholeKey(alias, weights));
+    }
+    aliasKeys = aliases.toLongArray();
   }
 
   /** Whether more than a few hold the clan's key. */
