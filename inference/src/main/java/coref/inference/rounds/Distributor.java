@@ -111,7 +111,7 @@ public final class Distributor {
       totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);
-    Slice review = recovery == null ? refitting.review(state) : null;
+    Slice review = recovery == null ? refitting.review(state, refitted) : null;
     boolean quarantines = recovery != null && recovery.quarantines();
     List<Tally> rounds =
         Rounds.search(
@@ -133,6 +133,9 @@ public final class Distributor {
       model = SourceGrowth.add(model, dispatched, totals.get(Counts.ADDED), models);
     }
     state = new State(model, state.generation(), score, state.refit());
+    if (review != null) {
+      state = Refitting.reviewed(state, review);
+    }
     if (recovery != null) {
       state = refitting.duringRecovery(workers, state, size, epoch, recovery);
     } else if (biased) {

@@ -110,10 +110,19 @@ final class Refitting {
     return previous.mentions() <= Math.max(TINY, mentions / 2);
   }
 
-  /** The entities to review in this epoch, or null. */
-  Slice review(State state) {
-    boolean room = models.roomForRefit() == RefitRoom.ENOUGH;
-    return room && state.is(Phase.REVIEWING) ? state.refit.slice() : null;
+  /**
+   * The entities to review in this pass, or null. A refit that was made at once is reviewed at
+   * once: its single slice would hold all that later passes add.
+   */
+  Slice review(State state, boolean refittedAtOnce) {
+    boolean now = refittedAtOnce || models.roomForRefit() == RefitRoom.ENOUGH;
+    return now && state.is(Phase.REVIEWING) ? state.refit.slice() : null;
+  }
+
+  /** The state once the search has reviewed a slice. */
+  static State reviewed(State state, Slice slice) {
+    return state.with(
+        slice.next() == null ? null : new Refit(Phase.REVIEWING, null, slice.next(), 0));
   }
 
   /** Runs after the epoch's mentions are admitted, and before they are resolved. */
@@ -174,10 +183,6 @@ final class Refitting {
   /** Runs after the search: takes a refit one step on, and begins one if it is due. */
   State afterSearch(
       Workers workers, Resolution previous, State state, Size size, boolean requested) {
-    if (review(state) != null) {
-      Slice next = review(state).next();
-      state = state.with(next == null ? null : new Refit(Phase.REVIEWING, null, next, 0));
-    }
     long added = size.mentions - previous.mentions();
     if (requested && !state.is(Phase.RESCORING)) {
       state = state.with(FITTING);

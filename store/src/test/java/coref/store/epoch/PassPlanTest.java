@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Counts;
 import coref.inference.rounds.Settings;
+import coref.inference.rows.Resolution.Phase;
+import coref.inference.rows.Resolution.Refit;
 import coref.inference.stage.KeyRange;
 import coref.model.Decision;
 import coref.model.Mention;
@@ -107,6 +109,33 @@ final class PassPlanTest {
     assertThat(snapshot.report().totals().get(Counts.OFFERS))
         .as("one for each company, where random passes make one for each mention")
         .isLessThan(2L * COMPANIES);
+  }
+
+  @Test
+  void aRefitInTheFirstPassIsReviewedThereAndNotWithAllThatFollows() throws IOException {
+    List<Refit> refits = new ArrayList<>();
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.site,
+            local.workers,
+            SEARCH,
+            models ->
+                (workers, epoch, pass, previous, source, refit) -> {
+                  refits.add(previous.refit());
+                  return EpochBuilder.inference(models, SEARCH)
+                      .resolve(workers, epoch, pass, previous, source, refit);
+                });
+    sendEachCompanyOnce();
+    snapshot = builder.build(snapshot, cut(), 0);
+    for (int request = 0; request < REQUESTS; request++) {
+      sendEachCompanyOnce();
+    }
+    snapshot = builder.build(snapshot, cut(), 0, 4000);
+
+    assertThat(snapshot.resolution().generation()).isOne();
+    assertThat(refits)
+        .hasSizeGreaterThan(3)
+        .noneMatch(refit -> refit != null && refit.phase() == Phase.REVIEWING);
   }
 
   @Test
