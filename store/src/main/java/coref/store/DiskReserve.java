@@ -27,9 +27,9 @@ public final class DiskReserve {
 
   /**
    * What a mention takes in a bulk load, beyond the log: three copies of its rows, written once and
-   * not compacted.
+   * not compacted. Ordinary mentions need 1.3 KiB, and random ones that share no entity 1.9.
    */
-  private static final long BULK_BYTES_PER_MENTION = 1536;
+  private static final long BULK_BYTES_PER_MENTION = 2 << 10;
 
   /** The messages of one pass, which are deleted before the next. It may be two epochs' worth. */
   private static final long PASS_BYTES_PER_MENTION = 4 << 10;
