@@ -95,7 +95,8 @@ final class Term {
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());
       }
-      MILLISECONDS.sleep(CHORES_EVERY.toMillis());
+      // Every node reads each new placement, so a large cluster changes it less often.
+      MILLISECONDS.sleep(CHORES_EVERY.toMillis() * node.slack());
     }
     LOG.warn("Resigning: {}", status());
   }

@@ -1,10 +1,16 @@
 package coref.cluster.placement;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
@@ -12,6 +18,9 @@ import org.apache.curator.framework.recipes.cache.CuratorCache;
 /** A cached view of the {@link Placement}, which the distributor keeps in ZooKeeper. */
 public final class Placements implements AutoCloseable {
   static final String PATH = "/coref/placement";
+
+  /** A longer one is compressed: three processes on every node read it whenever it changes. */
+  private static final int MAX_PLAIN_BYTES = 16 << 10;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -44,14 +53,26 @@ public final class Placements implements AutoCloseable {
 
   static Placement decode(byte[] bytes) {
     try {
-      return bytes.length == 0 ? Placement.NONE : JSON.readValue(bytes, Placement.class);
+      if (bytes.length == 0) {
+        return Placement.NONE;
+      }
+      InputStream in = new ByteArrayInputStream(bytes);
+      return JSON.readValue(bytes[0] == '{' ? in : new GZIPInputStream(in), Placement.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   static byte[] encode(Placement placement) throws IOException {
-    return JSON.writeValueAsBytes(placement);
+    byte[] json = JSON.writeValueAsBytes(placement);
+    if (json.length <= MAX_PLAIN_BYTES) {
+      return json;
+    }
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(json);
+    }
+    return packed.toByteArray();
   }
 
   @Override

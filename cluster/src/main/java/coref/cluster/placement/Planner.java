@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -24,11 +25,17 @@ import java.util.TreeSet;
 final class Planner {
   private final Placement old;
   private final List<List<String>> planned = new ArrayList<>();
-  private final SortedMap<String, Set<Integer>> shardsOf = new TreeMap<>();
+  private final Map<String, Set<Integer>> shardsOf = new LinkedHashMap<>();
+
+  /** For each node, how many of its shards each other node has too. */
+  private final Map<String, Map<String, Integer>> sharedWith = new HashMap<>();
 
   private Planner(Placement old, Collection<String> nodes) {
     this.old = old;
-    nodes.forEach(node -> shardsOf.put(node, new TreeSet<>()));
+    for (String node : new TreeSet<>(nodes)) {
+      shardsOf.put(node, new TreeSet<>());
+      sharedWith.put(node, new HashMap<>());
+    }
     for (int shard = 0; shard < old.shards(); shard++) {
       planned.add(new ArrayList<>());
       for (String node : old.copies().get(shard).planned()) {
@@ -82,15 +89,14 @@ final class Planner {
         return;
       }
       int shard = cheapestToMove(from, to);
-      planned.get(shard).remove(from);
-      shardsOf.get(from).remove(shard);
+      remove(shard, from);
       add(shard, to);
     }
   }
 
   private int cheapestToMove(String from, String to) {
     return shardsOf.get(from).stream()
-        .filter(shard -> !shardsOf.get(to).contains(shard))
+        .filter(shard -> !planned.get(shard).contains(to))
         .min(
             comparing((Integer shard) -> !holds(to, shard))
                 .thenComparing(shard -> holds(from, shard))
@@ -100,8 +106,22 @@ final class Planner {
   }
 
   private void add(int shard, String node) {
+    countShared(shard, node, 1);
     planned.get(shard).add(node);
     shardsOf.get(node).add(shard);
+  }
+
+  private void remove(int shard, String node) {
+    planned.get(shard).remove(node);
+    shardsOf.get(node).remove(shard);
+    countShared(shard, node, -1);
+  }
+
+  private void countShared(int shard, String node, int change) {
+    for (String partner : planned.get(shard)) {
+      sharedWith.get(node).merge(partner, change, Integer::sum);
+      sharedWith.get(partner).merge(node, change, Integer::sum);
+    }
   }
 
   private boolean holds(String node, int shard) {
@@ -115,8 +135,8 @@ final class Planner {
   /** How many copies the partners have of the node's shards. */
   private int shared(String node, List<String> partners) {
     int shared = 0;
-    for (int shard : shardsOf.get(node)) {
-      shared += (int) planned.get(shard).stream().filter(partners::contains).count();
+    for (String partner : partners) {
+      shared += sharedWith.get(node).getOrDefault(partner, 0);
     }
     return shared;
   }

@@ -93,28 +93,32 @@ record Masters(String url, List<URI> pages, String authorization) {
   /** Whether the master on this node says that it is recovering. */
   boolean isRecovering(Address node) {
     try {
-      URI json = URI.create("http://" + node.hostAndPort(Port.MASTER_PAGES) + "/json/");
-      return JSON.readTree(read(open(json))).path("status").asText().contains("RECOVER");
+      URI page = URI.create("http://" + node.hostAndPort(Port.MASTER_PAGES));
+      return field(page, "status").asText().contains("RECOVER");
     } catch (IOException e) {
       return false;
     }
   }
 
+  /** The whole state lists every worker, which is too much for each of them to ask for. */
+  private JsonNode field(URI page, String name) throws IOException {
+    return JSON.readTree(read(open(page.resolve("/json/" + name)))).path(name);
+  }
+
   private Active ask(URI page) throws IOException {
-    JsonNode state = JSON.readTree(read(open(page.resolve("/json/"))));
-    String status = state.path("status").asText();
+    String status = field(page, "status").asText();
     if (!status.matches("ALIVE|RECOVERING|COMPLETING_RECOVERY")) {
       throw new IOException(page + " has the status \"" + status + '"');
     }
-    return new Active(this, page, state);
+    return new Active(this, page);
   }
 
-  /** The active master, with its state when it was asked. */
-  record Active(Masters masters, URI page, JsonNode state) {
+  /** The master that was active when it was asked. */
+  record Active(Masters masters, URI page) {
     /** Whether it knows a worker at this address, and has not given it up. */
-    boolean hasWorker(Address node) {
-      return state
-          .path("workers")
+    boolean hasWorker(Address node) throws IOException {
+      return masters
+          .field(page, "workers")
           .valueStream()
           .filter(worker -> worker.path("host").asText().equals(node.host()))
           .filter(worker -> worker.path("port").asInt() == node.port(Port.SPARK_WORKER))
@@ -127,7 +131,7 @@ record Masters(String url, List<URI> pages, String authorization) {
 
     /** Ends the running applications of this name, as the link "kill" on the page does. */
     void kill(String name) throws IOException {
-      for (JsonNode application : state.path("activeapps")) {
+      for (JsonNode application : masters.field(page, "activeapps")) {
         if (application.path("name").asText().equals(name)) {
           String token = find(CSRF_TOKEN, read(masters.open(page.resolve("/")))).orElse("");
           String form =

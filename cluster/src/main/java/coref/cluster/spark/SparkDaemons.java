@@ -43,7 +43,7 @@ public final class SparkDaemons {
         new Child(
             "master",
             MasterMain.class,
-            MASTER_HEAP_MB,
+            MASTER_HEAP_MB * node.slack(),
             OPTIONS,
             Map.of("SPARK_LOCAL_IP", host, "SPARK_LOCAL_HOSTNAME", host),
             members -> Masters.among(members.voters()).contains(node.address())),

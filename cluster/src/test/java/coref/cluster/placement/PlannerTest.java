@@ -3,6 +3,7 @@ package coref.cluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.placement.Placement.Copies;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IntSummaryStatistics;
@@ -89,6 +90,14 @@ class PlannerTest {
     placement = placement.loadedBy("c", Set.of(0), node -> true);
     assertThat(placement.holders(0)).containsExactlyInAnyOrder("c", "d");
     assertThat(placement.keptBy("b")).isEmpty();
+  }
+
+  @Test
+  void aLargePlacementIsStoredInAFewBytesAShard() throws IOException {
+    Placement large = loaded(Planner.plan(Placement.unplaced(1200), nodes(300)));
+    byte[] bytes = Placements.encode(large);
+    assertThat(bytes).hasSizeLessThan(12 * large.shards());
+    assertThat(Placements.decode(bytes)).isEqualTo(large);
   }
 
   private static List<String> nodes(int count) {

@@ -60,7 +60,7 @@ final class ExternalMasterTest {
         "/",
         exchange -> {
           String page =
-              exchange.getRequestURI().getPath().equals("/json/")
+              exchange.getRequestURI().getPath().startsWith("/json/")
                   ? "{\"status\":\"ALIVE\"}"
                   : "<span class=\"version\" style=\"margin-right: 15px;\">3.5.7</span>";
           exchange.sendResponseHeaders(200, 0);
