@@ -6,6 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** Runs a few tasks at a time. The first failure is thrown, and closing ends the others. */
 public final class Parallel implements AutoCloseable {
@@ -58,8 +59,14 @@ public final class Parallel implements AutoCloseable {
     }
   }
 
+  /** Waits briefly for the tasks to end, so that none writes after its caller has cleaned up. */
   @Override
   public void close() {
     threads.shutdownNow();
+    try {
+      var unused = threads.awaitTermination(10, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }
