@@ -58,6 +58,12 @@ decisions, and one more is revoked with a reason. A cut whose rulings concern to
 many bytes of entities, is [taken in passes](epochs-that-cannot-succeed.md). With a heap of 500 MB, a chain of 9,988
 (`bench/analysts URL CORPUS chain`) made epochs of up to 18 s, and one more link costs 5 s.
 
+**Decisions on huge entities.** The checker's analysts drew mentions from several entities of 45 MB, and epochs stopped for over nine minutes, twice by
+different routes. Regroup unpacked all connected entities at once and searched them twice, which killed executors; and annealing from pieces moved whole
+sub-entities, whose millions of values overflowed the index's stage. Our first remedy (`3792120`) only changed when a pass is halved. That was the wrong
+place: one decision cannot be halved. Now the work is bounded where it is done. Regroup samples only the smallest entities, up to a limit in bytes, and treats
+each of the others alone and as one block. The price: "different" inside an entity of over 6 MB expels one mention, and leaves it to the following round to move its kin.
+
 **The main job** runs no further stage unless an epoch has rulings or revises a decided mention. We
 timed `b84db58`, which also has [the feed of changes](the-feed-of-changes.md), against itself with
 `b84db58`, `02f30ee` and `7b45ab2` reverted: `coref serve --threads 8` on 8 CPUs of an idle 32-core AMD

@@ -82,6 +82,6 @@ have thrown it. An I/O error still waits, since a third node does cure two full 
 ## Found afterwards
 
 - **Halving does not shrink one entity.** A pass was halved while its decisions brought too many bytes of entities to one shard. With a company of 15 million values and two decisions a second, every pass ended at 16 decisions and took
-  10 s or more, so each epoch was longer than the last. The independent checker found it (`--seed 1102 --kinds huge-entity`). An entity now counts for at most a sixteenth of that limit (`3792120`).
+  10 s or more, so each epoch was longer than the last. The independent checker found it (`--seed 1102 --kinds huge-entity`). Counting each entity for less (`3792120`) was not enough; [the work is now bounded where it is done](decisions.md).
 - A review of where restore, salvage and the quarantine meet found seven bugs (`a401986` to `6ce7ab4`). The worst: a salvage passed over log entries that a node might hold which had gone down *after* the operator's consent; and a restore's
   jump in epochs reset the count of failures, so a bad mention was never quarantined.

@@ -33,9 +33,10 @@ public class BatchJob {
   private final BatchWorkers workers;
   private final Models models;
   private final Settings settings;
-  private final Distributor distributor;
+  private final Model model;
   private final Tally totals = new Tally();
   private final List<Tally> rounds = new ArrayList<>();
+  private Distributor distributor;
   private UnaryOperator<Stage> interceptor = stage -> stage;
   private Resolution resolution = Resolution.EMPTY;
 
@@ -44,8 +45,14 @@ public class BatchJob {
     this.workers = workers;
     this.models = models;
     this.settings = settings;
+    this.model = model;
     // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
     distributor = new Distributor(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
+  }
+
+  /** Applies the limits on entities that a service with this budget for a task would have. */
+  public void limitTaskBytes(long taskBytes) {
+    distributor = new Distributor(models, settings.withTaskBytes(taskBytes), model);
   }
 
   /** Tells the observer of each stage as it begins. */

@@ -143,7 +143,8 @@ public final class Lineage {
   private Iterable<Claim> claimsOn(int heir, List<Part> parts) {
     Long2ObjectMap<Claim> claims = new Long2ObjectOpenHashMap<>(2);
     for (Part part : parts) {
-      if (part.entity() != Ids.NONE) {
+      // A new mention has no id to claim, nor has one whose entity is recorded separately.
+      if (largest.containsKey(part.entity())) {
         claimOf(part.entity(), heir, claims).size += part.size();
       }
     }

@@ -10,12 +10,6 @@ import java.util.List;
  * any.
  */
 final class Deciding {
-  /** So few entities fit a heap, however large they are. */
-  private static final int FEW = 16;
-
-  /** Summaries take about so many times their bytes once they are unpacked, and searched twice. */
-  private static final int EXPANSION = 8;
-
   private Deciding() {}
 
   /**
@@ -38,14 +32,7 @@ final class Deciding {
       throw new OverflowException("decisions concern over " + summoned + " mentions");
     }
     totals.add(Decisions.rule(workers, context.generation()));
-    // Halving a pass divides its entities, but makes no entity smaller. So each counts only up to
-    // its share of the limit, and any number of decisions on a few huge entities take one pass.
-    long maxBytes = context.settings().taskBytes() / EXPANSION;
-    Tally bytesByShard = workers.run(new Lift(context, maxBytes / FEW));
-    long most = bytesByShard.sums().values().stream().max(Long::compare).orElse(0L);
-    if (news > FEW && most > maxBytes) {
-      throw new OverflowException("decisions bring " + most + " bytes of entities to one shard");
-    }
+    workers.run(new Lift(context));
     return Rounds.regroup(workers, context);
   }
 }

@@ -15,12 +15,9 @@ import coref.model.Summary;
 
 /**
  * Carries out the docket's orders: each mention sends its host its summary with the old ties and
- * with the new, and its entity goes there too. So a sealed mention is reached like any other. It
- * tallies only the bytes of entities that each shard is sent.
- *
- * @param maxCounted the most bytes that one entity counts for
+ * with the new, and its entity goes there too. So a sealed mention is reached like any other.
  */
-record Lift(Context context, long maxCounted) implements Stage {
+record Lift(Context context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */
   record Lifted(long entity, int group, Revision out, Revision in) {
     static Lifted read(ByteReader in) {
@@ -54,9 +51,6 @@ record Lift(Context context, long maxCounted) implements Stage {
         escort -> {
           byte[] row = shard.get(context.tables().entities(), escort.entity());
           mail.post(Channels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
-          tally.add(
-              "bytes for shard " + shard.sharding().shardOf(escort.host()),
-              Math.min(row.length, maxCounted));
         });
   }
 }

@@ -13,14 +13,19 @@ import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.Model;
+import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Samples the groups that the docket has formed with what is left of their entities. Each group
@@ -29,16 +34,31 @@ import java.util.TreeMap;
  * <p>It searches from two starts, and keeps the better. With the old entities intact, the groups
  * find their way back. With those in pieces, two mentions that are different can each gather their
  * own kin, which no single move from the intact entity would begin.
+ *
+ * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
+ * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
+ * that the decisions name, and takes back those that gain by it. The largest also takes in sampled
+ * entities.
  */
 record Regroup(Context context) implements Stage {
   private static final int MOST_SOURCES = 8;
+
+  /** Whatever is sampled may move, and the index then rewrites every one of its values. */
+  private static final int SAMPLED_SHARE_OF_ENTITY_LIMIT = 8;
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
     Effort effort = new Effort();
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
-    mail.each(Channels.ESCORTS, (host, in) -> rows.put(in.fixed64(), in.bytes()));
+    mail.each(
+        Channels.ESCORTS,
+        (host, in) -> {
+          long id = in.fixed64();
+          byte[] row = in.bytes();
+          mail.budget().reserve(row.length);
+          rows.put(id, row);
+        });
     mail.byKey(
         Channels.LIFTED,
         Lifted::read,
@@ -55,35 +75,109 @@ record Regroup(Context context) implements Stage {
       Mail mail,
       Effort effort) {
     Model model = owner.model();
-    Map<Long, List<Revision>> withdrawals = new TreeMap<>();
+    Map<Long, Affected> affected = new TreeMap<>();
     Map<Integer, List<Part>> groups = new TreeMap<>();
-    Map<Long, StoredEntity> stored = new TreeMap<>();
     for (Lifted mention : lifted) {
-      StoredEntity entity =
-          stored.computeIfAbsent(
-              mention.entity(), id -> context.entity(id, rows.remove(id), model));
-      withdrawals.computeIfAbsent(mention.entity(), absent -> new ArrayList<>()).add(mention.out());
+      Affected from = affected.get(mention.entity());
+      if (from == null) {
+        byte[] row = rows.remove(mention.entity());
+        StoredEntity entity = context.entity(mention.entity(), row, model);
+        from = new Affected(entity, row.length, new ArrayList<>());
+        affected.put(mention.entity(), from);
+      }
+      from.withdrawals.add(mention.out());
       groups
           .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
-          .addAll(Revision.placed(entity, List.of(mention.in()), model, mail));
+          .addAll(Revision.placed(from.entity, List.of(mention.in()), model, mail));
     }
+    List<Whole> loose = new ArrayList<>();
+    groups.values().forEach(group -> loose.add(Whole.of(group, model)));
     List<StoredEntity> before = new ArrayList<>();
-    List<List<Part>> intact = new ArrayList<>(groups.values());
-    List<List<Part>> inPieces = new ArrayList<>(groups.values());
-    withdrawals.forEach(
-        (id, revisions) -> {
-          StoredEntity entity = stored.get(id);
-          before.add(entity);
-          owner.discount(entity);
-          List<Part> remaining = Revision.remaining(entity, revisions, model, mail);
-          intact.add(remaining);
-          remaining.forEach(part -> inPieces.add(List.of(part)));
-        });
+    Whole largest = null;
+    Deque<Affected> unsampled = removeTooLarge(affected);
+    while (!unsampled.isEmpty()) {
+      Affected large = unsampled.removeFirst();
+      Whole whole = ownSum(large.remaining(owner, mail));
+      // Before the sampling, which might attach them to a group that belongs elsewhere.
+      absorb(whole, loose, part -> part.entity() == large.entity.id());
+      if (unsampled.isEmpty()) {
+        largest = whole;
+        before.add(large.entity);
+      } else {
+        owner.keep(
+            new SuperEntity(host, List.of(large.entity), List.of(whole), true, Owner.ALL_KEYS));
+      }
+    }
+    List<List<Part>> intact = new ArrayList<>(loose.stream().map(Whole::parts).toList());
+    List<List<Part>> inPieces = new ArrayList<>(intact);
+    for (Affected one : affected.values()) {
+      before.add(one.entity);
+      List<Part> remaining = one.remaining(owner, mail);
+      intact.add(remaining);
+      remaining.forEach(part -> inPieces.add(List.of(part)));
+    }
     intact.removeIf(List::isEmpty);
-    OwnedEntities one = search(intact, false, host, effort);
-    OwnedEntities other = search(inPieces, true, host, effort);
-    List<Whole> best = (other.score() > one.score() ? other : one).entities();
-    owner.keep(new SuperEntity(host, before, best, true, Owner.ALL_KEYS));
+    List<Whole> after = new ArrayList<>();
+    if (!intact.isEmpty()) {
+      OwnedEntities one = search(intact, false, host, effort);
+      OwnedEntities other = search(inPieces, true, host, effort);
+      after.addAll((other.score() > one.score() ? other : one).entities());
+    }
+    if (largest != null) {
+      absorb(largest, after, part -> true);
+      after.add(largest);
+    }
+    owner.keep(new SuperEntity(host, before, after, true, Owner.ALL_KEYS));
+  }
+
+  /** An entity that holds mentions which the decisions name. */
+  private record Affected(StoredEntity entity, int bytes, List<Revision> withdrawals) {
+    List<Part> remaining(Owner owner, Mail mail) {
+      owner.discount(entity);
+      return Revision.remaining(entity, withdrawals, owner.model(), mail);
+    }
+  }
+
+  /**
+   * Takes out the entities that are not sampled, the smallest first. One that gives up half of its
+   * mentions is always sampled: they are in memory anyway, and its id may have to follow them.
+   */
+  private Deque<Affected> removeTooLarge(Map<Long, Affected> affected) {
+    Deque<Affected> removed = new ArrayDeque<>();
+    long left = context.settings().entityBytes() / SAMPLED_SHARE_OF_ENTITY_LIMIT;
+    for (Affected one :
+        affected.values().stream().sorted(Comparator.comparingInt(Affected::bytes)).toList()) {
+      left -= one.bytes;
+      if (left < 0 && 2L * one.withdrawals.size() < one.entity.size()) {
+        removed.add(affected.remove(one.entity.id()));
+      }
+    }
+    return removed;
+  }
+
+  private Whole ownSum(List<Part> parts) {
+    Summary sum = context.model().empty();
+    parts.forEach(part -> sum.add(part.summary()));
+    return new Whole(parts, sum, false);
+  }
+
+  /** Moves the candidates that gain by it into the entity, the best first. */
+  private static void absorb(Whole entity, List<Whole> candidates, Predicate<Part> mayJoin) {
+    Summary sum = entity.summary();
+    List<Whole> bestFirst =
+        candidates.stream()
+            .filter(candidate -> candidate.parts().stream().allMatch(mayJoin))
+            .map(candidate -> Map.entry(-sum.gain(candidate.summary()), candidate))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList();
+    for (Whole candidate : bestFirst) {
+      if (sum.gain(candidate.summary()) > 0) {
+        sum.add(candidate.summary());
+        entity.parts().addAll(candidate.parts());
+        candidates.remove(candidate);
+      }
+    }
   }
 
   private OwnedEntities search(List<List<Part>> start, boolean anneal, long host, Effort effort) {

@@ -152,6 +152,28 @@ final class DecisionsTest {
   }
 
   @Test
+  void entitiesTooLargeToSampleLoseOnlyMentionsThatTheDecisionsName() {
+    resolver.limitTaskBytes(16 << 10);
+    add("a", 10, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "17 polwick Road"));
+    add("b", 9, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "80 dorsen Road"));
+    add("w", 19, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
+    add("s", 1, "Tomas Lindqvist", Map.of());
+    Map<String, Long> before = new HashMap<>(epoch(false));
+    assertThat(new HashSet<>(before.values())).hasSize(3);
+
+    make(SAME, "w2", "w3");
+    make(SAME, "a4", "w4");
+    before.keySet().removeAll(List.of("a4", "w4"));
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+
+    make(DIFFERENT, "a1", "b1");
+    make(SAME, "w5", "s0");
+    before.keySet().removeAll(List.of("a1", "b1", "w5", "s0"));
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+    assertThat(List.of(entityOf.get("a1"), entityOf.get("b1"))).contains(before.get("a0"));
+  }
+
+  @Test
   void twoMentionsThatAreDifferentEachTakeTheirOwnKin() {
     add("a", 6, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "17 polwick Road"));
     add("b", 5, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "80 dorsen Road"));
