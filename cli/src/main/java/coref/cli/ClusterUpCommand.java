@@ -28,6 +28,9 @@ import picocli.CommandLine.Spec;
     name = "up",
     description = "Starts a cluster on this machine, or brings one back. Returns when it serves.")
 final class ClusterUpCommand implements Callable<Integer> {
+  /** By name, since that class lists this command. Each {@code cluster.json} stores the name. */
+  private static final String MAIN_CLASS = "coref.cli.Main";
+
   private static final int DEFAULT_NODES = 5;
   private static final int PROBE_MILLIS = 5_000;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -75,7 +78,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     cluster.plan(plan);
     boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
     try {
-      Listing listing = cluster.start(List.of(Main.class.getName(), "node", "--config"));
+      Listing listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
       cluster.await(node -> probe(node) == Readiness.SERVING, PATIENCE);
       return listing;
     } catch (IOException e) {

@@ -7,7 +7,6 @@ import coref.inference.rows.Resolution;
 import coref.inference.stage.Sharding;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.store.epoch.StoredModels;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -104,7 +103,12 @@ public record Manifest(
   public LongStream blobs() {
     return LongStream.concat(
         segments().stream().flatMap(List::stream).mapToLong(Segment::blob),
-        resolution.modelAddresses().stream().mapToLong(StoredModels::blobOf));
+        resolution.modelAddresses().stream().mapToLong(Manifest::blobOfModel));
+  }
+
+  /** The blob in a model's address, which is {@code blob:version}. */
+  public static long blobOfModel(String address) {
+    return Long.parseLong(address.substring(0, address.indexOf(':')));
   }
 
   /** Compact, and with a checksum: see docs/storage-format.md. */

@@ -74,7 +74,7 @@ public final class BookieMain {
     byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
     Ledgers.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
     String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
-    Path file = LocalBookie.folder(node).resolve("cluster-id");
+    Path file = Bookies.folder(node).resolve("cluster-id");
     if (!DurableFiles.readChecked(file).orElse(id).equals(id)) {
       throw new IOException(
           "%s holds another cluster's data. Check --seeds, or move the folder away."
@@ -87,7 +87,7 @@ public final class BookieMain {
   private static void startAfreshIfSafe(NodeConfig node, Ledgers ledgers) throws IOException {
     if (new LedgerCensus(ledgers).on(node.address()) == 0) {
       LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
-      DurableFiles.deleteTree(LocalBookie.folder(node));
+      DurableFiles.deleteTree(Bookies.folder(node));
     }
   }
 }

@@ -85,7 +85,7 @@ final class Copies implements Runnable {
     rebuild.step(
         members.all().stream()
             .filter(Member::draining)
-            .map(member -> LocalBookie.id(member.address()))
+            .map(member -> Bookies.id(member.address()))
             .collect(Collectors.toSet()));
   }
 

@@ -36,14 +36,14 @@ public final class LedgerCensus {
 
   /** How many ledgers count on this node for a copy. */
   public long on(Address node) throws IOException {
-    return needed().stream().filter(it -> bookiesOf(it).contains(LocalBookie.id(node))).count();
+    return needed().stream().filter(it -> bookiesOf(it).contains(Bookies.id(node))).count();
   }
 
   /** The nodes of those bookies that have not yet checked that they lack nothing. */
   public List<Address> refilling(Set<BookieId> bookies) throws IOException {
     return ZooKeepers.call(() -> ledgers.zooKeeper().getChildren(REFILLING, false)).stream()
         .map(Address::parse)
-        .filter(node -> bookies.contains(LocalBookie.id(node)))
+        .filter(node -> bookies.contains(Bookies.id(node)))
         .toList();
   }
 
@@ -88,7 +88,7 @@ public final class LedgerCensus {
 
   /** Whether this node's bookie takes new entries. */
   public boolean writable(Address node) throws IOException {
-    return Ledgers.await(writable()).contains(LocalBookie.id(node));
+    return Ledgers.await(writable()).contains(Bookies.id(node));
   }
 
   public CompletableFuture<Set<BookieId>> writable() {
@@ -129,7 +129,7 @@ public final class LedgerCensus {
 
   /** The metadata of those that still exist. */
   List<LedgerMetadata> describe(List<Long> ids) throws IOException {
-    return LedgerFolders.describe(ledgers.zooKeeper(), ids);
+    return LedgerZnodes.describe(ledgers.zooKeeper(), ids);
   }
 
   public static Address nodeOf(BookieId bookie) {

@@ -36,7 +36,7 @@ public final class LedgerIds {
     return blob >>> (FOLDER_BITS + RANDOM_BITS);
   }
 
-  /** Which of the {@link LedgerFolders} holds the ledger's metadata. */
+  /** Which folder of the {@link LedgerZnodes} holds the ledger's metadata. */
   static int folderOf(long id) {
     return isStream(id) ? STREAMS : (int) ((id >>> RANDOM_BITS) % STREAMS);
   }

@@ -1,6 +1,7 @@
 package coref.cluster.bookkeeper;
 
-import static coref.cluster.bookkeeper.LedgerFolders.ROOT;
+import static coref.cluster.bookkeeper.LedgerZnodes.BOOKIES;
+import static coref.cluster.bookkeeper.LedgerZnodes.ROOT;
 import static coref.cluster.node.NodeConfig.COPIES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -59,9 +60,6 @@ public final class Ledgers implements AutoCloseable {
 
   /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
   static final String METADATA_URI = "zk+null://unused" + ROOT;
-
-  /** Where BookKeeper registers them. */
-  public static final String BOOKIES = ROOT + "/available";
 
   private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
@@ -164,7 +162,7 @@ public final class Ledgers implements AutoCloseable {
 
   /** Opens a ledger that the caller knows to be there, though this session's voter may lag. */
   public ReadHandle open(long id) throws IOException {
-    LedgerFolders.sync(zooKeeper);
+    LedgerZnodes.sync(zooKeeper);
     try {
       return await(
           client
@@ -216,11 +214,11 @@ public final class Ledgers implements AutoCloseable {
   }
 
   public List<Long> list() throws IOException {
-    return LedgerFolders.listAll(zooKeeper);
+    return LedgerZnodes.listAll(zooKeeper);
   }
 
   public List<Long> listStreams() throws IOException {
-    return LedgerFolders.list(zooKeeper, List.of(LedgerIds.STREAMS));
+    return LedgerZnodes.list(zooKeeper, List.of(LedgerIds.STREAMS));
   }
 
   /** Passes over those that are gone already. */

@@ -2,7 +2,6 @@ package coref.cluster.bookkeeper;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.node.Address;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.node.Port;
@@ -14,7 +13,6 @@ import coref.cluster.patches.bookkeeper.PromptRegistration;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.bookie.BookieResources;
@@ -51,22 +49,15 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     return ids;
   }
 
-  public static BookieId id(Address node) {
-    return BookieId.parse(node.hostAndPort(Port.BOOKIE));
-  }
-
-  public static Path folder(NodeConfig node) {
-    return node.path("bookie");
-  }
-
   static LocalBookie start(NodeConfig node, Ledgers ledgers) throws IOException {
     for (String name : List.of("journal", "ledgers")) {
-      DurableFiles.sync(Files.createDirectories(folder(node).resolve(name).resolve("current")));
-      DurableFiles.sync(folder(node).resolve(name));
+      DurableFiles.sync(
+          Files.createDirectories(Bookies.folder(node).resolve(name).resolve("current")));
+      DurableFiles.sync(Bookies.folder(node).resolve(name));
     }
     Files.createDirectories(BlobFiles.folder(node));
-    DurableFiles.sync(folder(node));
-    DurableFiles.sync(folder(node).getParent());
+    DurableFiles.sync(Bookies.folder(node));
+    DurableFiles.sync(Bookies.folder(node).getParent());
     ServerConfiguration settings = settings(node);
     return ZooKeepers.call(
         () -> {
@@ -88,7 +79,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
           if (!server.isRunning()) {
             throw new IOException("The bookie could not replay its journal: see logs/bookie.log");
           }
-          return new LocalBookie(id(node.address()), server, storage);
+          return new LocalBookie(Bookies.id(node.address()), server, storage);
         });
   }
 
@@ -104,12 +95,12 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
     settings.setNumHighPriorityWorkerThreads(1);
 
-    settings.setJournalDirName(folder(node).resolve("journal").toString());
+    settings.setJournalDirName(Bookies.folder(node).resolve("journal").toString());
     settings.setJournalSyncData(true).setJournalFlushWhenQueueEmpty(true);
     settings.setMaxJournalSizeMB(32).setMaxBackupJournals(0).setJournalMaxMemorySizeMb(32);
     settings.setProperty("journalPreAllocSizeMB", 4);
 
-    settings.setLedgerDirNames(new String[] {folder(node).resolve("ledgers").toString()});
+    settings.setLedgerDirNames(new String[] {Bookies.folder(node).resolve("ledgers").toString()});
     settings.setLedgerStorageClass(BookieStorage.class.getName());
     settings.setFlushInterval(10_000);
     settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
@@ -118,7 +109,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);
     settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
     reclaimSoon(settings);
-    keepReserve(settings, Files.getFileStore(folder(node)).getTotalSpace());
+    keepReserve(settings, Files.getFileStore(Bookies.folder(node)).getTotalSpace());
     return settings;
   }
 

@@ -50,7 +50,7 @@ final class Refill {
     // Only while it was not running can a bookie have lost every trace of a shard.
     unchecked.addAll(
         listedAll
-            ? LedgerFolders.listBeside(ledgers.zooKeeper(), bookie.ledgers())
+            ? LedgerZnodes.listBeside(ledgers.zooKeeper(), bookie.ledgers())
             : ledgers.list());
     listedAll = true;
     if (scrub) {

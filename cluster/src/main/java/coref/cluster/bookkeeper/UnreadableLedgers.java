@@ -114,7 +114,7 @@ public final class UnreadableLedgers {
   public void readSurvivors(
       long id, long first, long end, List<String> goneNodes, Ledgers.EntryConsumer consumer)
       throws IOException {
-    LedgerFolders.sync(ledgers.zooKeeper());
+    LedgerZnodes.sync(ledgers.zooKeeper());
     Set<BookieId> up = new LedgerCensus(ledgers).bookiesUp();
     for (LedgerMetadata ledger : new LedgerCensus(ledgers).describe(List.of(id))) {
       for (long entry = first; entry < end; entry++) {
@@ -173,7 +173,7 @@ public final class UnreadableLedgers {
     private final Set<BookieId> failing = new HashSet<>();
 
     Probe(Map<Long, Range> needed) throws IOException {
-      LedgerFolders.sync(ledgers.zooKeeper());
+      LedgerZnodes.sync(ledgers.zooKeeper());
       this.needed = needed;
       this.up = new LedgerCensus(ledgers).bookiesUp();
     }

@@ -20,6 +20,13 @@ enum Crowding {
   static final double FEW = 2;
   private static final double HUNDREDS = 6.5;
 
+  /** In nats: what up to some twenty entities share is rare enough. */
+  private static final double CROWD = 3;
+
+  static boolean isRare(double nats, Weights weights) {
+    return nats > weights.unique() - CROWD;
+  }
+
   /**
    * Of a value that is not common.
    *

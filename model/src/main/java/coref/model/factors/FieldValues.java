@@ -178,7 +178,7 @@ public final class FieldValues {
       }
       logHolders = Math.max(logHolders, source.unique() - rarity);
       unseen = unseen && !source.rarities().has(value);
-      common |= !Keys.isRare(rarity, source) && rarity < SELDOM;
+      common |= !Crowding.isRare(rarity, source) && rarity < SELDOM;
     }
     return Token.ofValue(value, common ? Crowding.COMMON : Crowding.of(logHolders, unseen));
   }

@@ -47,9 +47,6 @@ public record Keys(
   private static final double TOO_MANY_FOR_ONE_VALUE = 6;
   private static final double HOT = 7;
 
-  /** In nats: what up to some twenty entities share is rare enough. */
-  private static final double CROWD = 3;
-
   enum Kind {
     NAME,
     WORD,
@@ -87,7 +84,7 @@ public record Keys(
    * changed.
    */
   public long[] coarse() {
-    NameKeys named = name.keys(weights);
+    NameKeys named = NameKeys.of(name, weights);
     int[] tokens = circumstances.heaviest(COARSE_TOKENS);
     long[] keys = new long[tokens.length + 1];
     for (int t = 0; t < tokens.length; t++) {
@@ -101,7 +98,7 @@ public record Keys(
   /** Hashes of the values that keys are made from, each by itself however common it is. */
   public int[] valueHashes() {
     IntArrayList hashes = new IntArrayList(circumstances.heaviest(HASHED_TOKENS));
-    NameKeys named = name.keys(weights);
+    NameKeys named = NameKeys.of(name, weights);
     hashes.add(Long.hashCode(named.wholeKey));
     hashes.add(Long.hashCode(named.clanKey));
     hashes.add(Long.hashCode(named.other));
@@ -114,7 +111,7 @@ public record Keys(
 
   /** The most useful first. */
   public long[] all() {
-    NameKeys named = name.keys(weights);
+    NameKeys named = NameKeys.of(name, weights);
     boolean crowded = named.isCrowded();
     Few keys = new Few();
     keys.add(named.wholeKey);
@@ -128,7 +125,7 @@ public record Keys(
       keys.add(Kind.IDENTIFIER.key(identifier.code(), 0, weights));
     }
     if (birthDate != null) {
-      long with = isRare(birthDate.nats(), weights) ? 0 : named.other;
+      long with = Crowding.isRare(birthDate.nats(), weights) ? 0 : named.other;
       keys.add(Kind.DATE.key(birthDate.month(), named.shortest(), weights));
       keys.add(Kind.DATE.key(birthDate.code(), with, weights));
     }
@@ -207,10 +204,6 @@ public record Keys(
     if (named.clanHolders <= TOO_MANY_TO_TRY) {
       keys.addIfRoom(named.clanKey); // Crowded, it may still be all that a bare name has.
     }
-  }
-
-  static boolean isRare(double nats, Weights weights) {
-    return nats > weights.unique() - CROWD;
   }
 
   /** The first {@link #MOST} distinct keys. */

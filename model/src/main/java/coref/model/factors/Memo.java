@@ -6,16 +6,10 @@ package coref.model.factors;
  */
 final class Memo {
   private static final ThreadLocal<Memo> OF_THREAD = ThreadLocal.withInitial(Memo::new);
-  private static final int VALUES = 1 << 10;
   private static final int LINKS = 1 << 11;
 
   /** Working room for changing a slot. */
   final Recount recount = new Recount(this);
-
-  private final Value[] values = new Value[VALUES];
-
-  /** Theirs. Asking a value that is about to be replaced would miss the cache. */
-  private final long[] fingerprints = new long[VALUES];
 
   /** In threes: a value's fingerprint, its leader's, and their link. */
   private final long[] links = new long[3 * LINKS];
@@ -30,16 +24,6 @@ final class Memo {
 
   static Memo get() {
     return OF_THREAD.get();
-  }
-
-  /** An equal value that was seen lately, or else this one. */
-  Value intern(Value value) {
-    int at = (int) value.fingerprint & (VALUES - 1);
-    if (fingerprints[at] != value.fingerprint || !value.equals(values[at])) {
-      fingerprints[at] = value.fingerprint;
-      values[at] = value;
-    }
-    return values[at];
   }
 
   /** The {@link Link} of a value to another, which it does not equal. */

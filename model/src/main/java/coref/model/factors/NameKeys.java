@@ -45,6 +45,16 @@ final class NameKeys {
    */
   final NameKeys shortened;
 
+  @SuppressWarnings("ReferenceEquality") // Comparing two models' weights would take far longer.
+  static NameKeys of(Value name, Weights weights) {
+    if (name.cachedKeys instanceof NameKeys cached && cached.weights == weights) {
+      return cached;
+    }
+    NameKeys keys = new NameKeys(name.wording(), weights);
+    name.cachedKeys = keys;
+    return keys;
+  }
+
   NameKeys(Wording name, Weights weights) {
     this.weights = weights;
     boolean person = weights.person();
@@ -62,7 +72,7 @@ final class NameKeys {
     int count = 0;
     boolean rare = false;
     for (String word : name.words) {
-      rare = Keys.isRare(TraitValues.word(word, weights), weights);
+      rare = Crowding.isRare(TraitValues.word(word, weights), weights);
       if (rare) {
         keys[count++] = Kind.WORD.key(sound(word, weights), 0, weights);
       }

@@ -26,7 +26,9 @@ public final class Value implements Comparable<Value> {
   private final byte[] packed;
   private final int fullness;
   private Wording wording;
-  private NameKeys keys;
+
+  /** Of a name: the parts of its blocking keys, which are costly to derive and are cached here. */
+  Object cachedKeys;
 
   Value(byte[] packed, long fingerprint) {
     this.packed = packed;
@@ -68,15 +70,6 @@ public final class Value implements Comparable<Value> {
     return wording;
   }
 
-  /** Of a name: what its mentions' keys are made from. */
-  @SuppressWarnings("ReferenceEquality") // Comparing two models' weights would take far longer.
-  NameKeys keys(Weights weights) {
-    if (keys == null || keys.weights != weights) {
-      keys = new NameKeys(wording(), weights);
-    }
-    return keys;
-  }
-
   /** Of a date or an identifier: a hash that is the same whatever weight its source gives it. */
   long code() {
     return Hashes.of(wording().first());
@@ -95,7 +88,7 @@ public final class Value implements Comparable<Value> {
   static Value read(ByteReader in) {
     byte[] packed = in.bytes();
     Value value = new Value(packed, Hashes.of(packed));
-    return value.fullness < Wording.TWO_WORDS ? value : Memo.get().intern(value);
+    return value.fullness < Wording.TWO_WORDS ? value : ValueInterner.intern(value);
   }
 
   /** The more telling value first. */

@@ -138,7 +138,7 @@ final class DamageMonitor implements AutoCloseable {
       }
     }
     for (String address : snapshot.resolution().modelAddresses()) {
-      long model = StoredModels.blobOf(address);
+      long model = Manifest.blobOfModel(address);
       blobs.put(model, new Damage.Ledger(model, Kind.DERIVED, null, null, List.of()));
     }
     return blobs;

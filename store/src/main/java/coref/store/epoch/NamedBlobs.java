@@ -24,7 +24,7 @@ final class NamedBlobs {
       }
     }
     for (String address : snapshot.resolution().modelAddresses()) {
-      uses.put(StoredModels.blobOf(address), new Use(snapshot.epoch(), 0));
+      uses.put(Manifest.blobOfModel(address), new Use(snapshot.epoch(), 0));
     }
     if (snapshot.provenance().salvage() != null) {
       uses.put(snapshot.provenance().salvage().listBlob(), new Use(snapshot.epoch(), 0));

@@ -100,7 +100,7 @@ final class Rebuilder {
     boolean keepsModel =
         fitted != null
             && base.provenance().format().model() == Model.format()
-            && !lost.test(StoredModels.blobOf(fitted.address()));
+            && !lost.test(Manifest.blobOfModel(fitted.address()));
     Model model = keepsModel ? StoredModels.load(site.storage().blobs(), fitted.address()) : null;
     passes.startOver();
     Resolution rebuilt =

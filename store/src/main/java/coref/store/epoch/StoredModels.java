@@ -89,16 +89,12 @@ public final class StoredModels implements Models {
 
   /** The model's bytes, which may be of a format that this build does not read. */
   public static byte[] bytesOf(Blobs blobs, String address) throws IOException {
-    byte[] bytes = blobs.read(blobOf(address));
+    byte[] bytes = blobs.read(Manifest.blobOfModel(address));
     String version = Model.versionOf(bytes);
     if (!address.endsWith(":" + version)) {
       throw new IOException(
           "model " + address + " has the version " + version + ": its blob is corrupt");
     }
     return bytes;
-  }
-
-  public static long blobOf(String address) {
-    return Long.parseLong(address.substring(0, address.indexOf(':')));
   }
 }

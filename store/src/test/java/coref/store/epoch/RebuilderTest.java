@@ -123,7 +123,7 @@ final class RebuilderTest {
   void anUpgradeNeedsNeitherTheOldModelNorTheOldTablesAndEpochsGoOn() throws IOException {
     List<Object> answers = answers(original);
     delete(derivedBlobs());
-    delete(Set.of(StoredModels.blobOf(original.resolution().model().address())));
+    delete(Set.of(Manifest.blobOfModel(original.resolution().model().address())));
     Format now = Format.CURRENT;
     Manifest old = withFormat(new Format(now.record(), now.tables(), now.model() - 1, now.words()));
 

@@ -3,8 +3,8 @@ package coref.cluster.patches.bookkeeper;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.cluster.bookkeeper.Bookies;
 import coref.cluster.bookkeeper.LedgerIds;
-import coref.cluster.bookkeeper.LocalBookie;
 import coref.cluster.node.DurableFiles;
 import coref.cluster.node.NodeConfig;
 import coref.store.DiskReserve;
@@ -52,7 +52,7 @@ public final class BlobFiles {
   }
 
   public static Path folder(NodeConfig node) {
-    return LocalBookie.folder(node).resolve("blobs");
+    return Bookies.folder(node).resolve("blobs");
   }
 
   /** Asks the node's bookie to check its copy of the blob soon. Any process may call it. */

@@ -2,7 +2,7 @@ package coref.cluster.patches.bookkeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.bookkeeper.LocalBookie;
+import coref.cluster.bookkeeper.Bookies;
 import coref.cluster.node.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -85,7 +85,7 @@ public final class Ensembles extends RackawareEnsemblePlacementPolicy {
     }
     List<BookieId> serving =
         servers.apply(Integer.parseInt(new String(shard, UTF_8))).stream()
-            .map(LocalBookie::id)
+            .map(Bookies::id)
             .toList();
     return Stream.concat(serving.stream().filter(writable::contains), neighbours(serving).stream())
         .filter(bookie -> !excluded.contains(bookie));

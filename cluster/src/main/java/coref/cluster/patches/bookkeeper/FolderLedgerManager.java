@@ -1,7 +1,6 @@
 package coref.cluster.patches.bookkeeper;
 
-import coref.cluster.bookkeeper.LedgerFolders;
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerZnodes;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.HashSet;
@@ -17,19 +16,21 @@ import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
- * Has BookKeeper keep ledgers' metadata in the {@link LedgerFolders}.
+ * Has BookKeeper keep ledgers' metadata in the folders of {@link LedgerZnodes}.
  *
  * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In
  * BookKeeper's layouts it lists all of the cluster's, and may ask a deposed leader. Here it lists
  * only the folders that it has ledgers of, after a round of ZooKeeper's quorum.
  */
 public final class FolderLedgerManager extends AbstractZkLedgerManager {
-  /** BookKeeper's clients make their manager with this, by way of {@link LedgerFolders.Factory}. */
+  /** BookKeeper's clients make their manager with this, by way of {@code LedgerFolders.Factory}. */
   @SuppressWarnings("deprecation") // Only the flat layout is, and that is what we replace.
   public abstract static class BaseFactory extends FlatLedgerManagerFactory {
+    protected abstract AbstractConfiguration<?> settings();
+
     @Override
     public LedgerManager newLedgerManager() {
-      return new FolderLedgerManager(Ledgers.settings(), zk, () -> LedgerFolders.listAll(zk));
+      return new FolderLedgerManager(settings(), zk, () -> LedgerZnodes.listAll(zk));
     }
   }
 
@@ -51,7 +52,7 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
 
   @Override
   public String getLedgerPath(long id) {
-    return LedgerFolders.znodeOf(id);
+    return LedgerZnodes.znodeOf(id);
   }
 
   @Override
@@ -61,7 +62,7 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
 
   @Override
   protected String getLedgerParentNodeRegex() {
-    return LedgerFolders.FOLDER + "\\d+";
+    return LedgerZnodes.FOLDER + "\\d+";
   }
 
   /** All in one range, since the folders' ids are interleaved. */
@@ -73,7 +74,7 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
       @Override
       public boolean hasNext() throws IOException {
         if (left == null) {
-          left = LedgerFolders.listBeside(zk, ZooKeepers.call(ofInterest));
+          left = LedgerZnodes.listBeside(zk, ZooKeepers.call(ofInterest));
         }
         return !left.isEmpty();
       }

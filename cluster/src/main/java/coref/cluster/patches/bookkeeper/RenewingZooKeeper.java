@@ -1,6 +1,6 @@
 package coref.cluster.patches.bookkeeper;
 
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerZnodes;
 import coref.cluster.node.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
@@ -114,7 +114,7 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
    */
   @Override
   public void getData(String znode, Watcher watcher, DataCallback callback, Object context) {
-    if (znode.startsWith(Ledgers.BOOKIES + "/")) {
+    if (znode.startsWith(LedgerZnodes.BOOKIES + "/")) {
       callback.processResult(Code.OK.intValue(), znode, context, new byte[0], new Stat());
     } else {
       super.getData(znode, watcher, callback, context);

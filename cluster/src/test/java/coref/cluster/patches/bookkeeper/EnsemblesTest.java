@@ -2,8 +2,8 @@ package coref.cluster.patches.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.cluster.bookkeeper.Bookies;
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.bookkeeper.LocalBookie;
 import coref.cluster.node.Address;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +24,7 @@ class EnsemblesTest {
 
   private final List<Address> nodes =
       IntStream.range(0, 8).mapToObj(i -> new Address("127.0.0.1", 1000 + 100 * i)).toList();
-  private final List<BookieId> bookies = nodes.stream().map(LocalBookie::id).toList();
+  private final List<BookieId> bookies = nodes.stream().map(Bookies::id).toList();
   private final Ensembles ensembles = new Ensembles();
 
   @BeforeEach
