@@ -15,6 +15,7 @@ import coref.model.MentionFiles;
 import coref.model.MentionJson;
 import coref.model.Model;
 import coref.model.Sample;
+import coref.model.factors.FixedPoint;
 import coref.model.fitting.WordCounts;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -30,7 +31,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Loads what {@link Cut} wrote in many epochs, as a service would, and reports the search's loss. */
+/**
+ * Loads what {@link Cut} wrote in many epochs, as a service would, and reports the search's loss.
+ */
 public final class Load {
   private static final int SHARDS = 16;
   private static final int EPOCHS = Integer.getInteger("epochs", 12);
@@ -57,7 +60,7 @@ public final class Load {
         long gain = resolver.searchAgain(pass, Integer.getInteger("slices", 4)).score() - before;
         System.out.printf(
             "Idle pass %d: %,d nats, %.0f us of CPU for each mention%n",
-            pass, gain / Model.NAT, (workersCpu() - cpu) / 1e3 / lines.size());
+            pass, gain / FixedPoint.NAT, (workersCpu() - cpu) / 1e3 / lines.size());
         report(resolver, folder, lines, misses);
       }
     }
@@ -67,48 +70,65 @@ public final class Load {
       throws IOException {
     Model model = resolver.model();
     Map<String, Double> causes = new TreeMap<>();
-    SearchLossMeter meter = new SearchLossMeter(model, miss -> {
-      String cause = cause(miss, resolver);
-      causes.merge(cause, miss.lost(), Double::sum);
-      misses.printf("%n%s; gain %d, lost %.1f%n", cause, miss.gain() / Model.NAT, miss.lost());
-      print("< ", miss.one(), misses);
-      print("> ", miss.other(), misses);
-    });
-    var loss = FileLoss.measure(
-        meter,
-        TruthSample.of(new AssignmentFile(folder.resolve("truth.tsv")), DRAWN),
-        to -> resolver.forEachAssignment((id, entity) -> to.accept(id, Long.toString(entity))),
-        to -> lines.forEach(line -> to.accept(parse(line))));
+    SearchLossMeter meter =
+        new SearchLossMeter(
+            model,
+            miss -> {
+              String cause = cause(miss, resolver);
+              causes.merge(cause, miss.lost(), Double::sum);
+              misses.printf(
+                  "%n%s; gain %d, lost %.1f%n", cause, miss.gain() / FixedPoint.NAT, miss.lost());
+              print("< ", miss.one(), misses);
+              print("> ", miss.other(), misses);
+            });
+    var loss =
+        FileLoss.measure(
+            meter,
+            TruthSample.of(new AssignmentFile(folder.resolve("truth.tsv")), DRAWN),
+            to -> resolver.forEachAssignment((id, entity) -> to.accept(id, Long.toString(entity))),
+            to -> lines.forEach(line -> to.accept(parse(line))));
     System.out.println(loss.describe());
-    causes.forEach((cause, lost) -> System.out.printf("  %.4f %s%n", lost / loss.mentions(), cause));
+    causes.forEach(
+        (cause, lost) -> System.out.printf("  %.4f %s%n", lost / loss.mentions(), cause));
   }
 
   private static void load(Resolver resolver, List<byte[]> lines) {
     long cpu = workersCpu();
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
-      List<byte[]> some = lines.subList(lines.size() * epoch / EPOCHS, lines.size() * (epoch + 1) / EPOCHS);
-      resolver.resolve((part, parts, consumer) -> {
-        for (int i = part; i < some.size(); i += parts) {
-          consumer.accept(parse(some.get(i)));
-        }
-      });
+      List<byte[]> some =
+          lines.subList(lines.size() * epoch / EPOCHS, lines.size() * (epoch + 1) / EPOCHS);
+      resolver.resolve(
+          (part, parts, consumer) -> {
+            for (int i = part; i < some.size(); i += parts) {
+              consumer.accept(parse(some.get(i)));
+            }
+          });
     }
     double mentions = lines.size();
     LongAdder rows = new LongAdder();
     LongAdder bytes = new LongAdder();
     for (int shard = 0; shard < SHARDS; shard++) {
-      resolver.at(new Sharding(SHARDS).firstKey(shard)).rows().scan(Tables.of(0).keys(), (key, row) -> {
-        rows.increment();
-        bytes.add(row.length);
-        return true;
-      });
+      resolver
+          .at(new Sharding(SHARDS).firstKey(shard))
+          .rows()
+          .scan(
+              Tables.of(0).keys(),
+              (key, row) -> {
+                rows.increment();
+                bytes.add(row.length);
+                return true;
+              });
     }
     System.out.printf(
         "%,d mentions in %d epochs, score %,d. For each: %.0f us of CPU, %.1f pairs, %.2f offers; %.2f rows and %.1f bytes of the key index%n",
-        lines.size(), EPOCHS, resolver.resolution().score() / Model.NAT,
+        lines.size(),
+        EPOCHS,
+        resolver.resolution().score() / FixedPoint.NAT,
         (workersCpu() - cpu) / 1e3 / mentions,
-        resolver.totals().get(Counts.PAIRS) / mentions, resolver.totals().get(Counts.OFFERS) / mentions,
-        rows.sum() / mentions, bytes.sum() / mentions);
+        resolver.totals().get(Counts.PAIRS) / mentions,
+        resolver.totals().get(Counts.OFFERS) / mentions,
+        rows.sum() / mentions,
+        bytes.sum() / mentions);
   }
 
   private static long workersCpu() {
@@ -118,10 +138,17 @@ public final class Load {
 
   /** By how many entities hold the rarest key that the two pieces share. */
   private static String cause(Miss miss, Resolver resolver) {
-    long least = miss.sharedKeys().longStream().map(Sharding::shortKey)
-        .map(key -> Holders.of(key, resolver.at(key)).count()).min().orElse(-1);
-    return least < 0 ? "no shared key"
-        : "holders of the rarest shared key: " + (least <= 8 ? "  1-8" : least <= 24 ? "  9-24" : least <= 512 ? " 25-512" : "513-");
+    long least =
+        miss.sharedKeys()
+            .longStream()
+            .map(Sharding::shortKey)
+            .map(key -> Holders.of(key, resolver.at(key)).count())
+            .min()
+            .orElse(-1);
+    return least < 0
+        ? "no shared key"
+        : "holders of the rarest shared key: "
+            + (least <= 8 ? "  1-8" : least <= 24 ? "  9-24" : least <= 512 ? " 25-512" : "513-");
   }
 
   /** Fitted on some whole circles, and made for the whole corpus. It is kept for each format. */
@@ -132,10 +159,12 @@ public final class Load {
     }
     Sample sample = new Sample(1);
     WordCounts.Counter counter = new WordCounts.Counter();
-    MentionFiles.read(folder.resolve("fitted.ndjson"), mention -> {
-      sample.offer(thinned(mention));
-      counter.offer(mention);
-    });
+    MentionFiles.read(
+        folder.resolve("fitted.ndjson"),
+        mention -> {
+          sample.offer(thinned(mention));
+          counter.offer(mention);
+        });
     WordCounts words = new WordCounts();
     words.merge(counter.commonest(1));
     sample.setWords(words);
@@ -157,11 +186,16 @@ public final class Load {
     }
     Map<String, String> attrs = new HashMap<>(mention.attrs());
     WITHOUT.forEach(attrs::remove);
-    return new Mention(mention.id(), mention.doc(), mention.type(), mention.name(), attrs, mention.context());
+    return new Mention(
+        mention.id(), mention.doc(), mention.type(), mention.name(), attrs, mention.context());
   }
 
   private static void print(String mark, List<Mention> mentions, PrintStream out) {
-    mentions.stream().limit(4).forEach(
-        mention -> out.println(mark + mention.name() + " " + mention.attrs() + " " + mention.context()));
+    mentions.stream()
+        .limit(4)
+        .forEach(
+            mention ->
+                out.println(
+                    mark + mention.name() + " " + mention.attrs() + " " + mention.context()));
   }
 }

@@ -11,9 +11,6 @@ import java.util.stream.Stream;
 
 /** Frozen weights that turn mentions into summaries. Immutable, and of bounded size. */
 public final class Model {
-  /** Scores are integers in units of one nat divided by this. */
-  public static final int NAT = 1024;
-
   /** The {@linkplain #kindOf kind} of the mentions of each type's largest source. */
   public static final int MAIN_SOURCE = 0;
 

@@ -3,6 +3,7 @@ package coref.model;
 import coref.model.factors.Circumstances;
 import coref.model.factors.Documents;
 import coref.model.factors.FieldValues;
+import coref.model.factors.FixedPoint;
 import coref.model.factors.Keys;
 import coref.model.factors.Signature;
 import coref.model.factors.Slot;
@@ -121,7 +122,7 @@ public final class Summary {
     return size;
   }
 
-  /** The entity's term of the corpus's score, in 1/{@link Model#NAT}. One mention scores 0. */
+  /** The entity's term of the corpus's score, in 1/{@link FixedPoint#NAT}. One mention scores 0. */
   public long score() {
     return score;
   }
@@ -147,7 +148,7 @@ public final class Summary {
     for (Slot slot : slots) {
       nats += slot == null || slot.leader() == null ? 0 : slot.leader().nats();
     }
-    return (int) (nats * Model.NAT);
+    return (int) (nats * FixedPoint.NAT);
   }
 
   /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */

@@ -2,6 +2,7 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,7 +38,7 @@ final class DocumentsTest {
   void aShortNameFollowsTheFullOneInItsArticle() {
     Model news = fit(true, i -> "article" + i);
     assertThat(gain(news, "John Smith", "d", "Smith"))
-        .isGreaterThan(gain(news, "John Smith", "e", "Smith") + 4 * Model.NAT);
+        .isGreaterThan(gain(news, "John Smith", "e", "Smith") + 4 * FixedPoint.NAT);
     long[] keys = news.summarize(person("d", "Smith")).keys();
     assertThat(news.summarize(person("d", "John Smith")).keys()).contains(keys[keys.length - 1]);
   }
@@ -46,7 +47,7 @@ final class DocumentsTest {
   void twoFullNamesInOneFilingAreTwoPeopleAndAShortOneGainsNothing() {
     Model filings = fit(false, i -> "filing" + i);
     assertThat(gain(filings, "Junyi Lindqvist", "d", "Jun Lindqvist"))
-        .isLessThan(gain(filings, "Junyi Lindqvist", "e", "Jun Lindqvist") - 5 * Model.NAT);
+        .isLessThan(gain(filings, "Junyi Lindqvist", "e", "Jun Lindqvist") - 5 * FixedPoint.NAT);
     assertThat(gain(filings, "John Smith", "d", "J. Smith"))
         .isEqualTo(gain(filings, "John Smith", "e", "J. Smith"));
   }

@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.model.factors.FixedPoint;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,7 +97,7 @@ class ModelTest {
       String key, String value, String otherKey, String otherValue) {
     Mention one = person("John Okafor", key, value);
     assertThat(gain(MODEL, one, person("John Okafor", otherKey, otherValue)))
-        .isGreaterThan(gain(MODEL, one, person("John Okafor")) + Model.NAT);
+        .isGreaterThan(gain(MODEL, one, person("John Okafor")) + FixedPoint.NAT);
   }
 
   @Test
@@ -209,7 +210,7 @@ class ModelTest {
     Mention one = person("John Okafor", "identifier", "418272951");
     Mention near = person("John Okafor", "identifier", "418372951");
     Mention far = person("John Okafor", "identifier", "730561184");
-    assertThat(gain(MODEL, one, near)).isGreaterThan(gain(MODEL, one, far) + 5 * Model.NAT);
+    assertThat(gain(MODEL, one, near)).isGreaterThan(gain(MODEL, one, far) + 5 * FixedPoint.NAT);
     assertThat(gain(vast, one, near)).isEqualTo(gain(vast, one, far)).isNegative();
   }
 
@@ -256,7 +257,8 @@ class ModelTest {
   void theOddsAgainstAMatchGrowWithTheCorpus() {
     Model larger = Register.fit(new Register(1).households(1600));
     Mention common = person("John", "city", "City1");
-    assertThat(gain(larger, common, common)).isLessThan(gain(MODEL, common, common) - Model.NAT);
+    assertThat(gain(larger, common, common))
+        .isLessThan(gain(MODEL, common, common) - FixedPoint.NAT);
   }
 
   @Test

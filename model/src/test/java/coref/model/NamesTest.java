@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.factors.FixedPoint;
 import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
@@ -106,7 +107,7 @@ class NamesTest {
   @CsvSource({"Jinhua, Jianhua, Jinhuua", "Junyi, Jun, Juny"})
   void aSimilarNameThatIsCommonItselfIsNoSlip(String name, String common, String slip) {
     assertThat(nameLoss(name + " Okafor", common + " Okafor", 30))
-        .isGreaterThan(nameLoss(name + " Okafor", slip + " Okafor", 30) + 20 * Model.NAT);
+        .isGreaterThan(nameLoss(name + " Okafor", slip + " Okafor", 30) + 20 * FixedPoint.NAT);
   }
 
   @ParameterizedTest
@@ -201,6 +202,6 @@ class NamesTest {
         Register.sum(MODEL, nCopies(2000, company("Zenith Ltd", "identifier", "07712345")));
     Summary small = Register.sum(MODEL, nCopies(4, company("Zenith Ltd", "identifier", own)));
     Summary one = MODEL.summarize(company("Zenith Ltd", "identifier", own));
-    assertThat(large.gain(small)).isLessThan(large.gain(one) - 30 * Model.NAT);
+    assertThat(large.gain(small)).isLessThan(large.gain(one) - 30 * FixedPoint.NAT);
   }
 }

@@ -3,6 +3,7 @@ package coref.model;
 import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +75,7 @@ class SourcesTest {
     Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "City1", "paper", "Bees"));
     Summary filed = MIXED.summarize(person("Zanele Vexley", "city", "City1"));
     Summary elsewhere = MIXED.summarize(person("Zanele Vexley", "city", "City2"));
-    assertThat(author.gain(filed)).isGreaterThan(author.gain(elsewhere) + Model.NAT);
+    assertThat(author.gain(filed)).isGreaterThan(author.gain(elsewhere) + FixedPoint.NAT);
   }
 
   @Test

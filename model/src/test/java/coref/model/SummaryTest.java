@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import coref.model.factors.FixedPoint;
 import coref.model.factors.Ties;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -178,7 +179,7 @@ class SummaryTest {
       Summary one = Register.sum(MODEL, people.subList(i, i + 1 + i % 2));
       for (int j = i + 2; j < i + 10; j++) {
         Summary other = Register.sum(MODEL, people.subList(j, j + 1 + j % 2));
-        long floor = (j % 5 - 2L) * Model.NAT;
+        long floor = (j % 5 - 2L) * FixedPoint.NAT;
         long gain = one.gain(other);
         long above = one.gainAbove(other, floor);
         assertThat(above < floor || above == gain).isTrue();
@@ -225,7 +226,7 @@ class SummaryTest {
     Summary company =
         MODEL.summarize(company("Ford", "identifier", "1234567", "address", "1 Mill Lane"));
     assertThat(person.keys()).doesNotContain(company.keys());
-    assertThat(person.gain(company)).isLessThan(-1_000_000L * Model.NAT);
+    assertThat(person.gain(company)).isLessThan(-1_000_000L * FixedPoint.NAT);
     assertThatIllegalArgumentException().isThrownBy(() -> person.add(company));
   }
 

@@ -2,7 +2,7 @@ package coref.store;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.rows.Resolution;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import java.io.IOException;
 
 /**
@@ -33,10 +33,10 @@ public record IdleProgress(
    * What a slice has to gain for each mention of its share. Not a share of the score, since one
    * analyst's decision outweighs a million mentions there.
    */
-  private static final double MIN_GAIN_PER_MENTION = 0.001 * Model.NAT;
+  private static final double MIN_GAIN_PER_MENTION = 0.001 * FixedPoint.NAT;
 
   /** And at least this, which takes some fifty moves. */
-  private static final long MIN_GAIN = 200L * Model.NAT;
+  private static final long MIN_GAIN = 200L * FixedPoint.NAT;
 
   /** Growth by this share calls for another pass. */
   private static final double NOTABLE_GROWTH = 0.01;

@@ -14,6 +14,7 @@ import coref.model.ByteReader;
 import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,7 +34,7 @@ final class SuspectSearch {
   private static final int NAMES_SHOWN = 5;
 
   /** Two mentions contradict each other if, alone, they would lose this much by being together. */
-  private static final long CONTRADICTION = 5L * Model.NAT;
+  private static final long CONTRADICTION = 5L * FixedPoint.NAT;
 
   // No other stage runs between these, so they have the channels to themselves.
   private static final int ON_PAGE = 0;

@@ -3,6 +3,7 @@ package coref.inference.hierarchy;
 import coref.inference.rows.Members.Page;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -25,7 +26,7 @@ public final class Sealing {
   private static final int MOST_SUB_ENTITIES = 8;
   private static final int MOST_KEYS = 512;
   private static final int PAGE_HANDLES = 4096;
-  private static final long MARGIN = 3L * Model.NAT;
+  private static final long MARGIN = 3L * FixedPoint.NAT;
 
   private Sealing() {}
 

@@ -5,8 +5,8 @@ import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Owner.SuperEntity;
-import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -26,7 +26,7 @@ final class Attachment {
       Comparator.comparingLong(Visit::gain).reversed().thenComparingLong(Visit::entity);
 
   /** If every part would cost this much to take away, the sampler hardly ever finds a split. */
-  private static final long FIRM_HOLD = 5L * Model.NAT;
+  private static final long FIRM_HOLD = 5L * FixedPoint.NAT;
 
   private final StoredEntity host;
   private final List<Visit> visits;

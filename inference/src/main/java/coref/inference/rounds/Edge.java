@@ -2,7 +2,7 @@ package coref.inference.rounds;
 
 import coref.inference.stage.Mail;
 import coref.model.ByteReader;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,14 +16,14 @@ import java.util.List;
  */
 record Edge(long visitor, long host, long[] keys, long gain) {
   /** They lose only a little, so they are worth another look if either changes. */
-  static final long NEAR = -2L * Model.NAT;
+  static final long NEAR = -2L * FixedPoint.NAT;
 
   /**
    * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
    * as it does in the key index, so that many like pieces all make for one of them.
    */
   static final Comparator<Edge> WEAKEST_FIRST =
-      Comparator.comparingLong((Edge edge) -> (edge.gain + Model.NAT - 1) / Model.NAT)
+      Comparator.comparingLong((Edge edge) -> (edge.gain + FixedPoint.NAT - 1) / FixedPoint.NAT)
           .thenComparingLong(edge -> -edge.host)
           .thenComparingLong(Edge::visitor);
 

@@ -7,6 +7,7 @@ import coref.inference.stage.Tally;
 import coref.model.ByteReader;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.List;
  */
 record MatchHolders(Context context) implements Stage {
   /** The rest of two entities may make up for what their two parts lose. */
-  private static final long SLACK = 6L * Model.NAT;
+  private static final long SLACK = 6L * FixedPoint.NAT;
 
   /** For one holder of one key. */
   private static final int MAX_CANDIDATES = 2;

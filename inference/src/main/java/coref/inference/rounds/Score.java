@@ -10,6 +10,7 @@ import coref.inference.stage.Stage;
 import coref.inference.stage.Tally;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
@@ -38,17 +39,17 @@ record Score(Context context) implements Stage {
    * Trying parts means unpacking them all. They seldom leave an entity whose score for each mention
    * is above this, times the votes of the keys that it shares with the other side.
    */
-  private static final long COHESION_PER_VOTE = 20L * Model.NAT;
+  private static final long COHESION_PER_VOTE = 20L * FixedPoint.NAT;
 
   /** A merge that loses less than this may pay once a newcomer has joined another entity. */
-  private static final long NEAR = 15L * Model.NAT;
+  private static final long NEAR = 15L * FixedPoint.NAT;
 
   /**
    * If a merge loses more than this, parts hardly ever change sides; sooner if one key is shared.
    */
-  private static final long HOPELESS = 50L * Model.NAT;
+  private static final long HOPELESS = 50L * FixedPoint.NAT;
 
-  private static final long HOPELESS_BY_ONE_KEY = 20L * Model.NAT;
+  private static final long HOPELESS_BY_ONE_KEY = 20L * FixedPoint.NAT;
 
   /**
    * The best that can be gained, and the key that leads to it.

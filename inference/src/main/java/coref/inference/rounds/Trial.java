@@ -4,6 +4,7 @@ import coref.model.Mention;
 import coref.model.Model;
 import coref.model.SampleBySource;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +48,7 @@ public record Trial(Model model, double regret) {
       return 0;
     }
     long lost = score(model, model, mentions) - score(old, model, mentions);
-    return (double) lost / Model.NAT / mentions.size();
+    return (double) lost / FixedPoint.NAT / mentions.size();
   }
 
   private static long score(Model resolver, Model judge, List<Mention> mentions) {

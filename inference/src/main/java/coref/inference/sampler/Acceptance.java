@@ -1,6 +1,6 @@
 package coref.inference.sampler;
 
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import java.util.SplittableRandom;
 
 /** The Metropolis-Hastings rule, for partitions with probability exp(score / temperature). */
@@ -15,6 +15,6 @@ record Acceptance(SplittableRandom random) {
 
   /** A difference of scores, as the log of a ratio of probabilities. */
   static double logOdds(long delta, double temperature) {
-    return delta / (Model.NAT * temperature);
+    return delta / (FixedPoint.NAT * temperature);
   }
 }

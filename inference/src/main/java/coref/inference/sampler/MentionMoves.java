@@ -1,8 +1,8 @@
 package coref.inference.sampler;
 
 import coref.inference.sampler.OwnedEntities.Entity;
-import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,7 +17,7 @@ record MentionMoves(
     OwnedEntities entities, Destinations destinations, SplittableRandom random, Effort effort) {
 
   /** At a temperature of 1, a place that loses this much is never proposed. */
-  private static final long HOPELESS = 7L * Model.NAT;
+  private static final long HOPELESS = 7L * FixedPoint.NAT;
 
   boolean propose(int part, double temperature, Move move) {
     IntList moving = IntList.of(part);

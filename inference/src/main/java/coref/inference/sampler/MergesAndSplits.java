@@ -1,8 +1,8 @@
 package coref.inference.sampler;
 
 import coref.inference.sampler.OwnedEntities.Entity;
-import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -27,7 +27,7 @@ record MergesAndSplits(
   private static final int RIVALS_DRAWN = 8;
 
   /** Two parts that lose less than this by being together are no reason to try a split. */
-  private static final long RIVALRY = 2L * Model.NAT;
+  private static final long RIVALRY = 2L * FixedPoint.NAT;
 
   /** Takes the part and a neighbour: merges their entities, or splits the one that they share. */
   boolean proposeAtRandom(int part, double temperature, Move move) {

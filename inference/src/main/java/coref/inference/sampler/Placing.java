@@ -1,8 +1,8 @@
 package coref.inference.sampler;
 
 import coref.inference.sampler.OwnedEntities.Entity;
-import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
  */
 record Placing(OwnedEntities entities, Destinations destinations, Effort effort) {
   /** A place that wins by less than this may lose once more mentions have come. */
-  private static final long MARGIN = 4L * Model.NAT;
+  private static final long MARGIN = 4L * FixedPoint.NAT;
 
   /** How clear a part's place is. */
   enum Clarity {

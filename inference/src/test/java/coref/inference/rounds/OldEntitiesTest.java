@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.inference.People;
 import coref.inference.batch.Resolver;
 import coref.model.Mention;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * so these tests draw many cases, and keep those whose best answer, by the model, is the split.
  */
 final class OldEntitiesTest {
-  private static final long MARGIN = Model.NAT;
+  private static final long MARGIN = FixedPoint.NAT;
   private static final int MAX_DRAWS = 50_000;
   private static final int CASES = 40;
 

@@ -7,6 +7,7 @@ import coref.inference.stage.LocalWorkers;
 import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Sample;
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class WordCountsTest {
       }
       Model counted = Fitting.fit(sample);
       assertThat(weight(counted, "Unique"))
-          .isGreaterThan(weight(counted, "Shared") + 2 * Model.NAT)
+          .isGreaterThan(weight(counted, "Shared") + 2 * FixedPoint.NAT)
           .isEqualTo(weight(counted, "Giant"));
       versions.add(counted.version());
     }

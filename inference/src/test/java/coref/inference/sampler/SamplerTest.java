@@ -7,7 +7,7 @@ import coref.inference.People;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Whole;
 import coref.model.Mention;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -116,7 +116,8 @@ final class SamplerTest {
   void visitsPartitionsAtTheirExactProbabilities(double temperature) {
     Map<String, Double> exact = new HashMap<>();
     for (List<int[]> partition : partitions(HANDFUL.size())) {
-      exact.put(name(partition), Math.exp(score(partition, HANDFUL) / (Model.NAT * temperature)));
+      exact.put(
+          name(partition), Math.exp(score(partition, HANDFUL) / (FixedPoint.NAT * temperature)));
     }
     double total = exact.values().stream().mapToDouble(weight -> weight).sum();
 

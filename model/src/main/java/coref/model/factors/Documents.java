@@ -3,7 +3,6 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import coref.model.Model;
 import coref.model.features.Features;
 import coref.model.features.Name;
 import coref.model.features.Nicknames;
@@ -29,7 +28,7 @@ public final class Documents {
   private static final int DOCUMENT_BITS = Long.SIZE - 2 - 2 * WEIGHT_BITS - NAME_BITS;
 
   /** The score of one unit of the bonus or the penalty. */
-  private static final long UNIT = Model.NAT * 3 / 2;
+  private static final long UNIT = FixedPoint.NAT * 3 / 2;
 
   private static final long[] NONE = {};
 
@@ -59,7 +58,7 @@ public final class Documents {
   }
 
   private static long units(long mark, Weights weights) {
-    return Math.min(MAX_WEIGHT, (long) (weights.rarities().get(mark, 0) * Model.NAT) / UNIT);
+    return Math.min(MAX_WEIGHT, (long) (weights.rarities().get(mark, 0) * FixedPoint.NAT) / UNIT);
   }
 
   private static long bonus(long entry) {

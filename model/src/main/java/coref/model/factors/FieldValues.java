@@ -1,6 +1,5 @@
 package coref.model.factors;
 
-import coref.model.Model;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -109,7 +108,7 @@ public final class FieldValues {
 
   /** In nats: what a mention's fields can earn at most. */
   public static double weight(List<Field> fields, Weights weights) {
-    return (double) of(fields, 0, weights, List.of(weights)).weight() / Model.NAT;
+    return (double) of(fields, 0, weights, List.of(weights)).weight() / FixedPoint.NAT;
   }
 
   /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */

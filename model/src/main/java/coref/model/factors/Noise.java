@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.Model;
 import java.util.stream.IntStream;
 
 /**
@@ -41,7 +40,7 @@ public record Noise(
   /** What a value's first mention earns. */
   long score(int link) {
     Relation relation = Link.relation(link);
-    long perNat = Link.isOfRelatives(link) ? kept : Model.NAT;
+    long perNat = Link.isOfRelatives(link) ? kept : FixedPoint.NAT;
     return Link.evidence(link) * perNat / Value.PER_NAT
         - first[relation.ordinal()]
         - again[Link.inherited(link).ordinal()];

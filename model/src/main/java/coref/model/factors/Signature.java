@@ -1,6 +1,5 @@
 package coref.model.factors;
 
-import coref.model.Model;
 import coref.model.features.Nicknames;
 
 /**
@@ -42,7 +41,7 @@ public final class Signature {
   }
 
   /** Where the model has learned that a conflict costs less, it is no reason to skip a pair. */
-  private static final long MIN_CONFLICT_COST = 4L * Model.NAT;
+  private static final long MIN_CONFLICT_COST = 4L * FixedPoint.NAT;
 
   private Signature() {}
 

@@ -3,7 +3,6 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import coref.model.Model;
 import java.util.Arrays;
 
 /**
@@ -87,7 +86,7 @@ final class TextSum {
     double nats =
         WEIGHT * pairs / (2 * Value.PER_NAT * Value.PER_NAT) * Math.min(1, MAX_PAIRED / texts);
     double exponent = bearers / (CROWD * Value.PER_NAT * texts);
-    return Math.round(Model.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
+    return Math.round(FixedPoint.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
   }
 
   /** The score if the other's texts were added (sign 1) or taken away (sign -1). */

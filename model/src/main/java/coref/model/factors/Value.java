@@ -3,7 +3,6 @@ package coref.model.factors;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Hashes;
-import coref.model.Model;
 import java.util.Arrays;
 
 /**
@@ -15,7 +14,7 @@ public final class Value implements Comparable<Value> {
   static final int PER_NAT = 8;
 
   /** The score of one stored unit of weight. */
-  static final int UNIT = Model.NAT / PER_NAT;
+  static final int UNIT = FixedPoint.NAT / PER_NAT;
 
   /** Of the packed bytes. A feeder can find two values with the same, so it proves nothing. */
   final long fingerprint;

@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.model.Model;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +53,7 @@ public record Weights(
 
   /** In nats: the rarity of a value that one entity alone has. */
   public double unique() {
-    return (double) strangers / Model.NAT;
+    return (double) strangers / FixedPoint.NAT;
   }
 
   /** Whether two identifiers mean two entities, as they do not where each filing has its own. */

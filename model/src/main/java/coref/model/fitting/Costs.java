@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
-import coref.model.Model;
 import coref.model.factors.FieldValues;
+import coref.model.factors.FixedPoint;
 import coref.model.factors.Noise;
 import coref.model.factors.Relation;
 import coref.model.factors.Trait;
@@ -69,7 +69,7 @@ final class Costs {
     }
     int count = some.size() + 1;
     // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
-    double surplus = all / count - (double) weights.against() / Model.NAT;
+    double surplus = all / count - (double) weights.against() / FixedPoint.NAT;
     fromRelatives = lookalikes.strictness() * Math.max(weights.unique() / 2, surplus);
     byChance = CHANCE_SHARE * listsAndText / count;
     boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);

@@ -1,8 +1,8 @@
 package coref.model.fitting;
 
 import coref.model.Hashes;
-import coref.model.Model;
 import coref.model.factors.FieldWeights;
+import coref.model.factors.FixedPoint;
 import coref.model.factors.Marks;
 import coref.model.factors.Noise;
 import coref.model.factors.Vocabulary;
@@ -109,7 +109,7 @@ public final class Fit {
   }
 
   static long score(double nats) {
-    return Math.round(nats * Model.NAT);
+    return Math.round(nats * FixedPoint.NAT);
   }
 
   private List<List<Observation>> group(long[] labels) {

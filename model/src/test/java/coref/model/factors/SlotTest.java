@@ -2,7 +2,6 @@ package coref.model.factors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.Model;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,10 +11,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotTest {
   private static final long[] COSTS =
-      LongStream.range(0, Relation.ALL.size()).map(relation -> relation * Model.NAT).toArray();
+      LongStream.range(0, Relation.ALL.size()).map(relation -> relation * FixedPoint.NAT).toArray();
   private static final Noise NOISE =
       new Noise(
-          Trait.IDENTIFIER, Vocabulary.empty(true), COSTS, COSTS, COSTS, 0, 0, 0, 10L * Model.NAT);
+          Trait.IDENTIFIER,
+          Vocabulary.empty(true),
+          COSTS,
+          COSTS,
+          COSTS,
+          0,
+          0,
+          0,
+          10L * FixedPoint.NAT);
 
   /** A ballot of many values has an index. */
   @ParameterizedTest

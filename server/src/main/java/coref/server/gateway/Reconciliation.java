@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.joining;
 
 import coref.model.Mention;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import coref.store.Manifest;
 import coref.store.answers.Entity;
 import coref.store.answers.Reconciler;
@@ -118,7 +118,7 @@ record Reconciliation(Epochs epochs, Uploads uploads, Queries queries, Scorers s
         candidate.chance() >= CERTAIN && !candidate.fit().estimated(),
         candidate.fit().terms().entrySet().stream()
             .filter(term -> term.getValue() != 0)
-            .map(term -> new Feature(term.getKey(), (double) term.getValue() / Model.NAT))
+            .map(term -> new Feature(term.getKey(), (double) term.getValue() / FixedPoint.NAT))
             .toList());
   }
 }

@@ -3,7 +3,7 @@ package coref.store.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.Mention;
-import coref.model.Model;
+import coref.model.factors.FixedPoint;
 import coref.store.answers.Scorer.Fit;
 import coref.store.answers.SnapshotReader.Hit;
 import java.util.ArrayList;
@@ -65,6 +65,6 @@ public record Reconciler(SnapshotReader reader, Scorer scorer) {
   }
 
   private static double odds(long gain) {
-    return StrictMath.exp((double) gain / Model.NAT);
+    return StrictMath.exp((double) gain / FixedPoint.NAT);
   }
 }
