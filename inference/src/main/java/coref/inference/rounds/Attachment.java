@@ -4,7 +4,6 @@ import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.Sealing;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.model.Summary;
 import coref.model.factors.FixedPoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -3,7 +3,6 @@ package coref.inference.rounds;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.rows.Resolution.Slice;
 import coref.inference.rows.Tables;
 import coref.inference.sampler.Sampler;

@@ -1,7 +1,6 @@
 package coref.inference.rounds;
 
 import coref.inference.hierarchy.StoredEntity;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.sampler.Sampler;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;

@@ -41,28 +41,6 @@ final class Owner {
   private long pagesMoved;
   private long unsealed;
 
-  /**
-   * Entities that are sampled together.
-   *
-   * @param host a key of this shard; new ids are made beside it
-   * @param before the stored entities that it consists of
-   * @param start their parts and any new ones, as the search finds them
-   * @param rewrite whether the parts differ from the stored ones even if none moves
-   * @param probes keys by which to look for candidates, however many hold them
-   */
-  record SuperEntity(
-      long host,
-      List<StoredEntity> before,
-      List<Whole> start,
-      boolean rewrite,
-      LongPredicate probes) {
-
-    static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
-      List<Whole> start = entities.stream().map(StoredEntity::whole).toList();
-      return new SuperEntity(host, entities, start, false, probes);
-    }
-  }
-
   Owner(Context context, Shard shard, Mail mail) {
     this.context = context;
     this.model = context.model();
@@ -87,17 +65,17 @@ final class Owner {
 
   /** Lets {@code opening} begin the search, settles it, and records what came out. */
   void sample(SuperEntity group, Consumer<Sampler> opening) {
-    List<Whole> after = group.start;
+    List<Whole> after = group.start();
     if (after.size() > 1 || after.get(0).parts().size() > 1) {
-      OwnedEntities entities = new OwnedEntities(model, group.start);
-      gain -= group.rewrite ? 0 : entities.score();
+      OwnedEntities entities = new OwnedEntities(model, group.start());
+      gain -= group.rewrite() ? 0 : entities.score();
       Sampler sampler =
-          new Sampler(entities, context.settings().tactics(), context.seed(group.host), effort);
+          new Sampler(entities, context.settings().tactics(), context.seed(group.host()), effort);
       opening.accept(sampler);
       sampler.settle();
       gain += entities.score();
       after = entities.entities();
-    } else if (group.rewrite) {
+    } else if (group.rewrite()) {
       gain += after.get(0).summary().score();
     }
     record(group, after);
@@ -105,8 +83,8 @@ final class Owner {
 
   /** Records the parts as they are, with no search. */
   void keep(SuperEntity group) {
-    group.start.forEach(whole -> gain += whole.summary().score());
-    record(group, group.start);
+    group.start().forEach(whole -> gain += whole.summary().score());
+    record(group, group.start());
   }
 
   /** Has the next epoch sample the sealed mentions among these one by one. */
@@ -126,15 +104,15 @@ final class Owner {
 
   private void record(SuperEntity group, List<Whole> after) {
     if (after.size() > 1) {
-      group.before.forEach(entity -> unseal(Unsealing.partsIfSplitWhenFull(entity, after)));
+      group.before().forEach(entity -> unseal(Unsealing.partsIfSplitWhenFull(entity, after)));
     }
-    Lineage lineage = new Lineage(group.before, after);
-    entitiesMade += after.size() - group.before.size();
+    Lineage lineage = new Lineage(group.before(), after);
+    entitiesMade += after.size() - group.before().size();
     for (Lineage.Retired retired : lineage.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       Outcomes.retire(entity.id(), redirects ? retired.successor() : Ids.NONE, mail);
-      postings(entity.id(), group.host, Signature.UNKNOWN)
+      postings(entity.id(), group.host(), Signature.UNKNOWN)
           .update(entity.parts(), List.of(), NO_KEYS, Curiosity.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
@@ -153,7 +131,7 @@ final class Owner {
     long id =
         forebear != null
             ? forebear.id()
-            : revived != Ids.NONE ? revived : mint(group.host, parts.get(0));
+            : revived != Ids.NONE ? revived : mint(group.host(), parts.get(0));
     int joined = 0;
     for (Part part : parts) {
       if (part.entity() != id) {
@@ -162,8 +140,8 @@ final class Owner {
       }
     }
     boolean shrank = parts.size() - joined < old.size();
-    if (joined == 0 && !shrank && !group.rewrite && !lineage.holdsOtherIds(heir)) {
-      probe(forebear, group.host, group.probes);
+    if (joined == 0 && !shrank && !group.rewrite() && !lineage.holdsOtherIds(heir)) {
+      probe(forebear, group.host(), group.probes());
       return;
     }
     List<Transfer> transfers = lineage.transfers(heir);
@@ -174,9 +152,10 @@ final class Owner {
     if (isNewlyDivided(forebear, whole) && Unsealing.hidesContradictions(sealed)) {
       unseal(sealed);
     }
-    Postings postings = postings(id, group.host, whole.summary().signature());
+    Postings postings = postings(id, group.host(), whole.summary().signature());
     if (forebear != null) {
-      unsettle(id, postings.update(old, sealed, group.probes, curiosity(forebear, whole, shrank)));
+      unsettle(
+          id, postings.update(old, sealed, group.probes(), curiosity(forebear, whole, shrank)));
     } else {
       unsettle(id, postings.update(old, sealed, ALL_KEYS, Curiosity.ALL));
     }
@@ -255,7 +234,7 @@ final class Owner {
   }
 
   private long writePage(SuperEntity group, long entity, long[] handles, List<Transfer> transfers) {
-    long page = MemberPages.write(handles, group.host, context, shard);
+    long page = MemberPages.write(handles, group.host(), context, shard);
     for (long handle : handles) {
       Outcomes.assign(handle, new Assignment(entity, page), mail);
     }

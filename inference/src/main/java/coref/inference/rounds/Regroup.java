@@ -4,7 +4,6 @@ import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
 import coref.inference.rounds.Lift.Lifted;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.sampler.Effort;
 import coref.inference.sampler.OwnedEntities;
 import coref.inference.sampler.Sampler;

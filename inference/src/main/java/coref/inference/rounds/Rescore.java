@@ -3,7 +3,6 @@ package coref.inference.rounds;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.stage.Mail;
 import coref.inference.stage.Shard;
 import coref.inference.stage.Stage;

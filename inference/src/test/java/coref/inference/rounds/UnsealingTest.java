@@ -8,7 +8,6 @@ import coref.inference.batch.Resolver;
 import coref.inference.hierarchy.Part;
 import coref.inference.hierarchy.StoredEntity;
 import coref.inference.hierarchy.Whole;
-import coref.inference.rounds.Owner.SuperEntity;
 import coref.inference.rows.Tables;
 import coref.inference.stage.Stage;
 import coref.model.ByteWriter;

@@ -6,7 +6,6 @@ import coref.inference.rows.Tables;
 import coref.inference.stage.Rows;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.store.answers.SnapshotReader.Conflict;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,6 @@ import coref.inference.decisions.Verdict;
 import coref.inference.decisions.Verdict.Status;
 import coref.inference.rows.Ids;
 import coref.model.Decision;
-import coref.store.answers.SnapshotReader.Chunk;
 import coref.store.answers.VerdictsFrom.Wanted;
 import coref.store.export.DecisionJson;
 import java.io.ByteArrayOutputStream;

@@ -12,7 +12,6 @@ import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.MentionJson;
 import coref.store.ExportFile;
-import coref.store.answers.SnapshotReader.Chunk;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard, as the lines of one kind of an export's files. */

@@ -8,7 +8,6 @@ import coref.inference.rows.Tables;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
 import coref.model.Mention;
-import coref.store.answers.SnapshotReader.Resolved;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 

@@ -6,7 +6,6 @@ import coref.inference.rows.Quarantined;
 import coref.inference.rows.Tables;
 import coref.model.ByteReader;
 import coref.model.ByteWriter;
-import coref.store.answers.SnapshotReader.QuarantinedMention;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -6,7 +6,6 @@ import coref.inference.rows.Ids;
 import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.store.answers.SnapshotReader.Resolved;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

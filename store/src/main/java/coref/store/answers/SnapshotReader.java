@@ -3,7 +3,6 @@ package coref.store.answers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.rows.Ids;
-import coref.inference.rows.Quarantined;
 import coref.inference.rows.Resolution;
 import coref.model.BadInputException;
 import coref.model.Mention;
@@ -27,28 +26,11 @@ public final class SnapshotReader {
   /** In a cursor. No entity has this id, nor have the conflicts. */
   private static final long QUARANTINE_LISTING = -2;
 
-  /** A mention, the id of its entity, and what analysts' decisions add to its summary. */
-  public record Resolved(Mention mention, String entity, List<Long> ties, boolean quarantined) {
-    /** What the model has seen of it. */
-    Mention evidence() {
-      return quarantined ? Mention.placeholder(mention.type()) : mention;
-    }
-  }
-
-  /** A mention in quarantine, and the entity that it is alone in. */
-  public record QuarantinedMention(String id, String entity, Quarantined reason) {}
-
   /** An entity, under its present id, and a page of its mentions. */
   public record Listing(Entity entity, Page<Mention> mentions) {}
 
   /** An entity that a search found. {@code score} is 100 if it has the very name, else lower. */
   public record Hit(Entity entity, int score) {}
-
-  /** A body that lost to another with the same id and revision, and the one now resolved. */
-  public record Conflict(Mention kept, Mention rejected) {}
-
-  /** Whole lines of UTF-8, perhaps none, and what remains of the slice, or null. */
-  public record Chunk(byte[] lines, HandleRange rest) {}
 
   private final Asker asker;
   private final Resolution resolution;

@@ -14,7 +14,6 @@ import coref.store.Cut;
 import coref.store.EpochReport;
 import coref.store.Manifest;
 import coref.store.answers.SnapshotReader.Listing;
-import coref.store.answers.SnapshotReader.Resolved;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -31,12 +31,13 @@ import coref.store.Manifest;
 import coref.store.Provenance;
 import coref.store.Segment;
 import coref.store.answers.ChangeFeed;
+import coref.store.answers.Chunk;
 import coref.store.answers.EntityChange;
 import coref.store.answers.HandleRange;
 import coref.store.answers.NameQuery;
+import coref.store.answers.QuarantinedMention;
 import coref.store.answers.ShardAnswers;
 import coref.store.answers.SnapshotReader;
-import coref.store.answers.SnapshotReader.QuarantinedMention;
 import coref.store.segment.ShardView;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -401,7 +402,7 @@ final class RebuilderTest {
     SnapshotReader reader = reader(snapshot);
     StringBuilder assignments = new StringBuilder();
     for (HandleRange rest = HandleRange.ALL; rest != null; ) {
-      SnapshotReader.Chunk chunk = reader.assignments(rest).join();
+      Chunk chunk = reader.assignments(rest).join();
       assignments.append(new String(chunk.lines(), StandardCharsets.UTF_8));
       rest = chunk.rest();
     }
