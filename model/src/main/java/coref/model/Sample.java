@@ -76,10 +76,7 @@ public final class Sample {
     // Shards are ranges of the id's hash, and must not be ranges of this one.
     long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
     Name name = Name.of(mention);
-    long clan =
-        Hashes.of(
-            mention.type().ordinal(),
-            Words.sound(name.clan(mention.type() == Mention.Type.PERSON)));
+    long clan = clanOf(mention.type(), name);
     if (mention.type() == Mention.Type.PERSON) {
       variants.offer(whole.get(), name.words());
     }
@@ -94,6 +91,20 @@ public final class Sample {
         clans.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
       }
     }
+  }
+
+  private static long clanOf(Mention.Type type, Name name) {
+    return Hashes.of(type.ordinal(), Words.sound(name.clan(type == Mention.Type.PERSON)));
+  }
+
+  /** Whether a sample with this {@link #clanLimit} wants the mention's clan. */
+  public static boolean isBelow(long clanLimit, Mention mention) {
+    return clanOf(mention.type(), Name.of(mention)) < clanLimit;
+  }
+
+  /** It takes no clan with this hash or a higher one, whatever more is offered. */
+  public long clanLimit() {
+    return clans.limit();
   }
 
   /** Only what the features are read from. */
@@ -131,6 +142,10 @@ public final class Sample {
   /** How many mentions were offered, kept or not. */
   public long offered() {
     return offered[0] + offered[1];
+  }
+
+  public long offered(Mention.Type type) {
+    return offered[type.ordinal()];
   }
 
   /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */

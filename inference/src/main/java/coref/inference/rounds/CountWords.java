@@ -27,6 +27,10 @@ record CountWords() implements Stage {
 
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
+    send(ofStored(shard), mail, tally);
+  }
+
+  static Counter ofStored(Shard shard) {
     Counter counter = new Counter();
     shard.scan(
         Tables.MENTIONS,
@@ -36,6 +40,11 @@ record CountWords() implements Stage {
           }
           return true;
         });
+    return counter;
+  }
+
+  /** Leaves one note, for {@link WordCounts#merge}. */
+  static void send(Counter counter, Mail mail, Tally tally) {
     counter
         .counts()
         .forEach(

@@ -67,10 +67,10 @@ public final class Distributor {
       admit = admit.then(new UpdateQuarantine(previous, models, recovery));
     }
     // If no fit is near, mentions are summarized in the task that admits them.
-    boolean mayFit = source.expectedCorpus() > 0 || Refitting.isCheap(previous, atMost);
     // A corpus that has more of some names than of others would mislead a fit.
     boolean biased = byName != null && !byName.last();
-    boolean stays = known != null && (recovery != null || biased || !mayFit);
+    boolean mayFit = source.beginsLoad() || (!biased && Refitting.isCheap(previous, atMost));
+    boolean stays = known != null && (recovery != null || !mayFit);
     long read = totals.get(Read.READ);
     // Most mentions of an epoch that doubles the corpus would find no old entity to join.
     boolean doubling = byName == null ? read > previous.mentions() : byName.doubling();
@@ -92,8 +92,7 @@ public final class Distributor {
     if (!stays) {
       state =
           given == null
-              ? refitting.beforeSearch(
-                  workers, previous, state, size, refit, source.expectedCorpus())
+              ? refitting.beforeSearch(workers, previous, state, size, refit, source)
               : new State(refitting.save(given, size), state.generation(), state.score(), null);
     }
     Fitted storedUnder = state.model();

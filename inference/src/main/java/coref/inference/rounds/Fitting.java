@@ -21,18 +21,30 @@ public final class Fitting {
   private Fitting() {}
 
   /** A first sample shows the sources. Only if there are several is each of them sampled anew. */
-  static SampleBySource survey(Workers workers, Tally counts) {
+  private static SampleBySource surveyStored(Workers workers, Tally counts) {
     List<Sample> pooled = survey(workers, Sources.ONE, counts).samples();
     Sources sources = pooled.get(0).sources();
-    SampleBySource sample =
-        sources.count() == 1
-            ? new SampleBySource(sources, pooled)
-            : survey(workers, sources, new Tally());
+    return sources.count() == 1
+        ? new SampleBySource(sources, pooled)
+        : survey(workers, sources, new Tally());
+  }
+
+  /** Of the stored mentions. */
+  static SampleBySource survey(Workers workers, Tally counts) {
+    SampleBySource sample = surveyStored(workers, counts);
     List<Sample> thin = sample.samples().stream().filter(Sample::isThin).toList();
     if (!thin.isEmpty()) {
       WordCounts words = CountWords.runOn(workers);
       thin.forEach(own -> own.setWords(words));
     }
+    return sample;
+  }
+
+  /** Of the stored mentions and these, which are taken to be of the same kinds of source. */
+  static SampleBySource survey(Workers workers, Source unread) {
+    SampleBySource sample = surveyStored(workers, new Tally());
+    WordCounts words = SurveyUnread.addTo(sample, unread, workers);
+    sample.samples().stream().filter(Sample::isThin).forEach(own -> own.setWords(words));
     return sample;
   }
 

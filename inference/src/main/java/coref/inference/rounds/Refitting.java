@@ -8,7 +8,9 @@ import coref.inference.rows.Resolution.Slice;
 import coref.inference.stage.Tally;
 import coref.inference.stage.Workers;
 import coref.model.CommonValues;
+import coref.model.Mention;
 import coref.model.Model;
+import coref.model.Sample;
 import coref.model.SampleBySource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +23,10 @@ import java.util.concurrent.CompletableFuture;
  * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
  * tiny, or that this epoch has more than doubled, goes through all of it at once.
  *
- * <p>Rescoring is dear, and is avoided twice over. A model that is fitted at the start of a load is
- * made for a larger corpus. At the end of the load it stays, if its size is about right and no new
- * one beats it in a {@link Trial}.
+ * <p>Rescoring is dear, so a load avoids it. A bulk load's model is fitted to all of its mentions
+ * while they are in the log. That of another load is made for a larger corpus than it has seen. At
+ * the end of the load it stays, if its size is about right and no new one beats it in a {@link
+ * Trial}.
  */
 final class Refitting {
   /**
@@ -132,13 +135,12 @@ final class Refitting {
       State state,
       Size size,
       boolean requested,
-      long expectedCorpus) {
-    double ahead = Math.max(1, (double) expectedCorpus / size.mentions);
+      Source source) {
     if (state.model == null) {
-      return new State(save(Fitting.fit(survey(workers, ahead)), size), 0, 0, null);
+      return new State(fit(workers, source, size, CommonValues.NONE), 0, 0, null);
     }
     boolean due =
-        expectedCorpus > 0
+        source.beginsLoad()
             || (isCheap(previous, size.mentions)
                 && (requested || isOutgrown(state.model, previous, size)));
     if (!due || !models.mayRefitAtOnce()) {
@@ -146,7 +148,7 @@ final class Refitting {
     }
     giveUp(workers, state);
     CommonValues common = models.load(state.model.address()).commonValues();
-    Fitted model = save(Fitting.fit(survey(workers, ahead)).with(common), size);
+    Fitted model = fit(workers, source, size, common);
     Refit refit = new Refit(Phase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
@@ -253,10 +255,21 @@ final class Refitting {
     return state.with(null);
   }
 
-  private static SampleBySource survey(Workers workers, double ahead) {
+  /** Fits to a whole bulk load, or else to the stored mentions, for the corpus that is expected. */
+  private Fitted fit(Workers workers, Source source, Size stored, CommonValues common) {
+    Source unread = source.namePass() == null ? null : source.namePass().unread();
+    if (unread != null) {
+      SampleBySource sample = Fitting.survey(workers, unread);
+      Size whole =
+          new Size(
+              sample.samples().stream().mapToLong(Sample::offered).sum(),
+              sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
+      return save(Fitting.fit(sample).with(common), whole);
+    }
     SampleBySource sample = Fitting.survey(workers, new Tally());
+    double ahead = Math.max(1, (double) source.expectedCorpus() / stored.mentions);
     sample.samples().forEach(own -> own.extrapolate(ahead));
-    return sample;
+    return save(Fitting.fit(sample).with(common), stored);
   }
 
   private static boolean isOversized(Fitted model, Size size) {

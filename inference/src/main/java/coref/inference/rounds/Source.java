@@ -33,11 +33,18 @@ public interface Source extends Serializable {
    * @param before the size of the corpus before the whole epoch
    * @param after the most that it can be after it
    * @param last whether the corpus has all names again after it
+   * @param unread what the later passes take, if this one is to begin with a fit to the whole load;
+   *     otherwise null
    */
-  record NamePass(long before, long after, boolean last) implements Serializable {
+  record NamePass(long before, long after, boolean last, Source unread) implements Serializable {
     boolean doubling() {
       return after > 2 * before;
     }
+  }
+
+  /** Whether its pass begins with a fit, whatever the model in use. */
+  default boolean beginsLoad() {
+    return expectedCorpus() > 0 || (namePass() != null && namePass().unread() != null);
   }
 
   /** Null if its mentions are of any names. */

@@ -67,6 +67,11 @@ public final class Reservoir {
     return group < limit;
   }
 
+  /** It wants the groups below this. More items can only lower it. */
+  public long limit() {
+    return limit;
+  }
+
   /** Whether no group was turned away. */
   public boolean isWhole() {
     return limit == Long.MAX_VALUE;

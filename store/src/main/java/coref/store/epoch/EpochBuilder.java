@@ -240,11 +240,13 @@ final class EpochBuilder {
     public void run(Share share, String error, boolean last) throws IOException {
       Action action = actionFor(share.kind());
       Source taken = mentionsOf(share);
+      long before = base.resolution().mentions();
+      boolean cheapToRescore = search.passes(before, base.sharding().shards()) == 1;
+      Source unread = first && cheapToRescore ? plan.unreadAfter(share) : null;
       if (action != null) {
         taken = taken.during(new Recovery(action, share.keys(), error));
-      } else if (plan.isByName(share)) {
-        long before = base.resolution().mentions();
-        taken = taken.as(new NamePass(before, before + mentions, last));
+      } else if (plan.isByName(share) || unread != null) {
+        taken = taken.as(new NamePass(before, before + mentions, last, unread));
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }

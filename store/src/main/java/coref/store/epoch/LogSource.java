@@ -94,8 +94,13 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
    * end, and it has an equal part of that line. It reads only the entries that overlap the part.
    */
   Source byName(int index, int of) {
-    int lowest = PARTITIONS * index / of;
-    int highest = (PARTITIONS * (index + 1) - 1) / of;
+    return byName(index, index + 1, of);
+  }
+
+  /** All such sources from one index up to another, which is left out. */
+  Source byName(int from, int to, int of) {
+    int lowest = PARTITIONS * from / of;
+    int highest = (PARTITIONS * to - 1) / of;
     return (WithRulings)
         (part, parts, mentions, rulings) -> {
           for (Stretch stretch : stretchesOf(part, parts)) {
@@ -112,7 +117,11 @@ record LogSource(List<Stretch> stretches) implements Source.WithRulings {
                 batch -> {
                   long size = batch.mentions();
                   long[] place = {size * partitionOf(stretch.stream, read.nextLong())};
-                  BooleanSupplier ours = () -> place[0]++ * of / (size * PARTITIONS) == index;
+                  BooleanSupplier ours =
+                      () -> {
+                        long index = place[0]++ * of / (size * PARTITIONS);
+                        return from <= index && index < to;
+                      };
                   batch.forEach(onlyIf(ours, mentions), onlyIf(ours, rulings));
                 };
             try {

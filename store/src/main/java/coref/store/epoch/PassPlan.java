@@ -56,6 +56,20 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
         : pass.share(share.index() / passes, share.every() / passes);
   }
 
+  /**
+   * What the first share leaves to the later passes, for a fit to the whole cut; null if the passes
+   * do not go by name. After a halved share it errs on the side of no name being left out.
+   */
+  Source unreadAfter(Share first) {
+    if (!isPlanned(first)) {
+      return null;
+    }
+    if (sampleFirst) {
+      return cut.tail(passes);
+    }
+    return first.every() == passes ? cut.byName(1, passes, passes) : cut;
+  }
+
   private boolean isPlanned(Share share) {
     return goesByName(cut, passes) && share.every() > 1;
   }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.decisions.Ruling;
 import coref.inference.rounds.Counts;
+import coref.inference.rounds.Fitting;
 import coref.inference.rounds.Settings;
 import coref.inference.rows.Resolution.Phase;
 import coref.inference.rows.Resolution.Refit;
 import coref.inference.stage.KeyRange;
 import coref.model.Decision;
 import coref.model.Mention;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.SampleBySource;
 import coref.store.Batch;
 import coref.store.Cut;
 import coref.store.IngestLog;
@@ -90,13 +94,14 @@ final class PassPlanTest {
   }
 
   @Test
-  void theMentionsOfOneNameMeetInOnePassAndNoModelIsFittedToSomeNames() throws IOException {
+  void theMentionsOfOneNameMeetInOnePassAndTheModelIsFittedToTheWholeLoad() throws IOException {
+    // The first request fills an epoch, and no more.
+    Settings search = SEARCH.withFullMentions(130);
     EpochBuilder builder =
         new EpochBuilder(
-            local.site, local.workers, SEARCH, models -> EpochBuilder.inference(models, SEARCH));
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
     sendEachCompanyOnce();
     snapshot = builder.build(snapshot, cut(), 0);
-    String model = snapshot.resolution().model().version();
 
     for (int request = 0; request < REQUESTS; request++) {
       sendEachCompanyOnce();
@@ -105,7 +110,9 @@ final class PassPlanTest {
 
     assertThat(snapshot.resolution().mentions()).isEqualTo(sent.size());
     assertThat(snapshot.resolution().entities()).isEqualTo(COMPANIES);
-    assertThat(snapshot.resolution().model().version()).isEqualTo(model);
+    assertThat(snapshot.resolution().model().version()).isEqualTo(modelOfAll());
+    assertThat(snapshot.resolution().model().corpusSize()).isEqualTo(sent.size());
+    assertThat(snapshot.resolution().refit()).isNull();
     assertThat(snapshot.report().totals().get(Counts.OFFERS))
         .as("one for each company, where random passes make one for each mention")
         .isLessThan(2L * COMPANIES);
@@ -177,6 +184,18 @@ final class PassPlanTest {
       sent.add(id);
     }
     log.appendPartitions(request.take()).join();
+  }
+
+  private String modelOfAll() throws IOException {
+    Sample all = new Sample(1);
+    LogSource log = LogSource.between(Cut.EMPTY, snapshot.cut());
+    local.site.host(
+        () -> {
+          log.read(0, 1, all::offer);
+          return null;
+        });
+    Model used = StoredModels.load(local.storage.blobs(), snapshot.resolution().model().address());
+    return Fitting.fit(new SampleBySource(used.sources(), List.of(all))).version();
   }
 
   private Cut cut() throws IOException {
