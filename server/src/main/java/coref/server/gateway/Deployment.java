@@ -35,8 +35,10 @@ public interface Deployment {
   /**
    * The backlog that this gateway may hold if the snapshot is at the start of a bulk load, and
    * otherwise 0. The disks have room for it only if it is partitioned by name.
+   *
+   * @param inherited the mentions that wait from before this gateway took any, at all gateways
    */
-  default long bulkBacklog(Manifest newest) {
+  default long bulkBacklog(Manifest newest, long inherited) {
     return 0;
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.Pool;
 import coref.store.Batch;
+import coref.store.Cut;
 import coref.store.IngestLog;
 import coref.store.Manifest;
 import io.vertx.core.Context;
@@ -39,6 +40,12 @@ final class Ingest implements AutoCloseable {
   private final IngestLog.Appender appender;
   private final Backlog backlog;
   private final Pool parsers = Pool.yielding("parser", Math.min(Pool.CORES, 8));
+
+  /**
+   * The mentions that were published or waiting at this gateway's first request of a bulk load, or
+   * null. A gateway that has restarted knows no backlog of its own, but its share may be used up.
+   */
+  private volatile Long corpusAtStart;
 
   Ingest(Deployment deployment, Epochs epochs, Uploads uploads, Limits limits, Metrics metrics)
       throws IOException {
@@ -98,7 +105,16 @@ final class Ingest implements AutoCloseable {
       throw overloaded();
     }
     Manifest newest = epochs.lastSeen();
-    return CheckedBody.parse(upload.read(), newest.epoch(), deployment.bulkBacklog(newest) > 0);
+    if (corpusAtStart == null && bulkBacklog(newest) > 0) {
+      Cut cut = deployment.storage().log().cut(newest.cut());
+      corpusAtStart = newest.resolution().mentions() + cut.mentionsSince(newest.cut());
+    }
+    return CheckedBody.parse(upload.read(), newest.epoch(), bulkBacklog(newest) > 0);
+  }
+
+  private long bulkBacklog(Manifest newest) {
+    long inherited = corpusAtStart == null ? 0 : corpusAtStart - newest.resolution().mentions();
+    return deployment.bulkBacklog(newest, Math.max(0, inherited));
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
@@ -124,7 +140,7 @@ final class Ingest implements AutoCloseable {
   }
 
   private CompletableFuture<Long> allowance(long more) {
-    long bulk = deployment.bulkBacklog(epochs.lastSeen());
+    long bulk = bulkBacklog(epochs.lastSeen());
     if (weight() + more < bulk) {
       return completedFuture(bulk);
     }

@@ -226,14 +226,15 @@ public final class NodeServer implements Deployment {
 
   /** It borrows nothing from other gateways, since that can double what they hold together. */
   @Override
-  public long bulkBacklog(Manifest newest) {
+  public long bulkBacklog(Manifest newest, long inherited) {
     long fullEpoch = node.backlogPerShard() * newest.sharding().shards();
     if (!node.bulkLoad() || newest.resolution().mentions() >= BULK_UNTIL_EPOCHS * fullEpoch) {
       return 0;
     }
-    long ownPart = fullEpoch / Math.max(node.seeds().size(), cluster.gateways().size());
+    int gateways = Math.max(node.seeds().size(), cluster.gateways().size());
+    long ownPart = fullEpoch / gateways;
     long fitting = DiskReserve.bulkMentionsThatFit(DiskReserve.room(node.segments()), ownPart);
-    return Math.min(MAX_BULK_EPOCHS * ownPart, fitting);
+    return Math.max(0, Math.min(MAX_BULK_EPOCHS * ownPart, fitting) - inherited / gateways);
   }
 
   /** The distributor looks for work by itself. */

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.Mention;
 import coref.server.gateway.Rig.Answer;
+import coref.store.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -15,7 +17,9 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,6 +121,22 @@ class IngestTest {
       String ruling = "{\"kind\":\"same\",\"mentions\":[\"m1\",\"m2\"]}";
       var request = rig.request("/v1/decisions", Rig.TOKENS.of(Role.WRITE));
       assertThat(Rig.send(request.POST(BodyPublishers.ofString(ruling))).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aGatewayThatStartsDuringABulkLoadCountsWhatWaitsAlready() throws Exception {
+    try (Rig rig = new Rig(folder, Limits.DEFAULT.withBacklogPerShard(100))) {
+      rig.resolve(Rig.mentions(0, 3));
+      rig.epochsHeld = true;
+      var beforeRestart = rig.storage().log().appender();
+      Mention mention = new Mention("old", null, Mention.Type.PERSON, "Ann", Map.of(), null);
+      Batch.of(Collections.nCopies(8000, mention)).forEach(old -> beforeRestart.append(old).join());
+      rig.backlogOfOthers = 8000;
+      rig.bulkBacklog = 14_000;
+
+      assertThat(rig.post(Rig.mentions(0, 4000)).status()).isEqualTo(200);
+      problem(rig.post(Rig.mentions(0, 4000)), 429);
     }
   }
 

@@ -92,6 +92,7 @@ final class Rig implements Deployment, AutoCloseable {
   Gateway gateway;
   volatile long room = Long.MAX_VALUE;
   volatile long bulkBacklog;
+  volatile long backlogOfOthers;
   URI url;
 
   Rig(Path folder, Limits limits) throws IOException {
@@ -299,7 +300,7 @@ final class Rig implements Deployment, AutoCloseable {
 
     @Override
     public long backlog(Cut published) {
-      return real.backlog(published);
+      return real.backlog(published) - backlogOfOthers;
     }
 
     @Override
@@ -308,8 +309,8 @@ final class Rig implements Deployment, AutoCloseable {
     }
 
     @Override
-    public Cut cut(Cut previous) {
-      throw new AssertionError("a gateway only appends");
+    public Cut cut(Cut previous) throws IOException {
+      return files.log().cut(previous);
     }
 
     @Override
@@ -352,8 +353,8 @@ final class Rig implements Deployment, AutoCloseable {
   }
 
   @Override
-  public long bulkBacklog(Manifest newest) {
-    return bulkBacklog;
+  public long bulkBacklog(Manifest newest, long inherited) {
+    return Math.max(0, bulkBacklog - inherited);
   }
 
   @Override
