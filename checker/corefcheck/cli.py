@@ -7,6 +7,7 @@ import json
 import math
 import os
 import random
+import shlex
 import signal
 import subprocess
 import sys
@@ -103,6 +104,7 @@ def _local(arguments):
     if arguments.faults:
         plan = catalogue.shuffled(plan, arguments.faults, random.Random(arguments.seed))
     if sandbox.INSIDE not in os.environ:
+        print("checker/check", shlex.join(sys.argv[1:]), flush=True)  # A seed repeats a run only with its options.
         # The first use builds, and that may need the network.
         for coref in filter(None, [arguments.coref, arguments.old_coref]):
             subprocess.run([coref, "--version"], check=True, stdout=subprocess.DEVNULL)

@@ -38,13 +38,17 @@ class Writers:
         try:
             batch = self._retries.popleft()
         except IndexError:
-            batch = self.batch_of(rng, [self._next(rng) for _ in range(size)])
+            batch = self.mixed_batch(rng, size)
         # Some are given up: a refused one must never show, and one in doubt may.
         if self.send(url, batch)["status"] != 200 and rng.random() < 0.8 and len(self._retries) < 20:
             self._retries.append(batch)
 
     def new_batch(self, rng, size):
         return self.batch_of(rng, self._new(rng, size))
+
+    def mixed_batch(self, rng, size):
+        """Mostly new mentions, and some repeats, revisions and conflicts of earlier ones."""
+        return self.batch_of(rng, [self._next(rng) for _ in range(size)])
 
     def send(self, url, batch, **notes):
         exchange = self._api.call(url, "ingest", "/v1/mentions", batch.data, timeout=15, batch=batch.number, **notes)

@@ -5,6 +5,7 @@ from functools import partial
 
 from . import (
     abuse,
+    bulk_load,
     combinations,
     endings,
     hard_input,
@@ -62,10 +63,17 @@ def _spark():
     yield "paused-driver", Kind(spark.paused_driver)
 
 
+def _bulk_load(strike, *needs):
+    return Kind(partial(bulk_load.during_load, strike=strike), "to come first", f"--set {bulk_load.SETTING}", *needs)
+
+
 KINDS = {
     "upgrade-under-kills": Kind(upgrade.upgrade_under_kills, "to come first", "--old-coref"),
     "lose-founder": Kind(membership.lose_founder, "to come first"),
     "grow-from-three": Kind(membership.grow_from_three, "to come first"),
+    "bulk-load-lose-node": _bulk_load(bulk_load.lose_node),
+    "bulk-load-kill-distributor": _bulk_load(bulk_load.kill_distributor),
+    "bulk-load-power-loss": _bulk_load(bulk_load.power_loss, "loop devices"),
     "add-and-lose": Kind(membership.add_and_lose),
     "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
@@ -136,7 +144,7 @@ KINDS = {
     "salvage-three-bookies": Kind(partial(endings.salvage, whole_bookies=True)),
     "restore-under-kills": Kind(endings.restore_under_kills),
 }
-OPENINGS = ["upgrade-under-kills", "lose-founder", "grow-from-three"]
+OPENINGS = [name for name, kind in KINDS.items() if "to come first" in kind.needs]
 """They strike a cluster that has only just been founded."""
 ENDINGS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
 """They come after the clients have stopped, and the last snapshot was read."""
@@ -155,6 +163,7 @@ def lacking(name, cluster, number):
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
+        f"--set {bulk_load.SETTING}": bulk_load.SETTING in cluster.settings,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
         "to come first": number == 0,

@@ -37,7 +37,7 @@ class Cluster:
         self.size = size
         self.shards = 2 * size
         self.backlog = backlog
-        self._settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
+        self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
         self._numbers = itertools.count(1)
         self.nodes = []
 
@@ -157,7 +157,7 @@ class Cluster:
             "--cores": 1,
             "--memory": MEMORY_MB,
         }
-        settings = [word for setting in self._settings for word in ("--set", setting)]
+        settings = [word for setting in self.settings for word in ("--set", setting)]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
         node.start()
 
