@@ -118,7 +118,7 @@ Where it was wrong this time:
 - **We read a log wrongly.** Spark's executor says "self-exiting" when its driver dies, and we reported that every worker restarts cold. The processes stay.
 - **One fault was blamed for the one before.** At peak load with a fault every 90 s, most failed queries were at the node that had just come *back*, with cold JVMs, for 60 to 80 s.
   That led to a fix in the gateway. Faults are now 130 s apart, and the return is reported by itself.
-- **The corpus is too small for some bugs.** Bug 21 needs a lost node's copies to fill the other disks: gigabytes. `gone-from-cramped-disks` passed on a
+- **The corpus is too small for some bugs.** Bug 21 needs a lost node's copies to fill the other disks: gigabytes. `gone-from-nearly-full-disks` passed on a
   commit that had the bug. It shows only that the fix does not stop the rebuilding for good.
 
 ## A fourth reader: stock Spark, lost ledgers, upgrades

@@ -35,8 +35,8 @@ the stand-in or the fourth row above). One run each, on a shared 32-core Xeon VM
 | | 503s for | ingest paused |
 | --- | --- | --- |
 | `kill-node-of-zookeeper-leader` | 2.1 s → none | 2.7 → 2.1 s |
-| `deafen-node-of-zookeeper-leader` | 6.6 → 3.8 s | 10.3 → 7.6 s |
-| `mute-node`, just after that | 13 s → none | 12.8 → 3.4 s |
+| `cut-to-node-of-zookeeper-leader` | 6.6 → 3.8 s | 10.3 → 7.6 s |
+| `cut-from-node`, just after that | 13 s → none | 12.8 → 3.4 s |
 | `block-zookeeper-leader` | 9.5 → 3.8 s | 11.6 → 5.1 s |
 | `empty-disk` | 2.3 s → none | 3.3 → 2.4 s |
 | `add-and-drain-zookeeper-leader` | 0.9 s → none | 2.3 → 2.6 s |

@@ -17,10 +17,10 @@ from pathlib import Path
 from . import planted, runs
 from .analysis import report
 from .clients.workload import Load
-from .faults import catalogue, timetable
-from .lab import sandbox
-from .lab.cluster import BACKLOG
+from .faults import catalogue, schedule
 from .record import Record
+from .testbed import sandbox
+from .testbed.cluster import BACKLOG
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -50,7 +50,7 @@ def _parser():
     run.add_argument(
         "--out", type=Path, help="a new folder for the record, the logs and the result; else a temporary one"
     )
-    run.add_argument("--seed", type=int, default=1, help="decides what is sent, and which faults strike where")
+    run.add_argument("--seed", type=int, default=1, help="decides what is sent, and where each fault is injected")
     run.add_argument("--coref", type=Path, default=ROOT / "coref", help="the command")
     run.add_argument("--base", type=int, default=Load.base, help="mentions sent at the start")
     run.add_argument("--mentions", type=int, default=Load.mentions, help="a second, in all")
@@ -58,12 +58,14 @@ def _parser():
     run.add_argument("--decisions", type=float, default=Load.decisions, help="made or revoked a second, in all")
     run.add_argument("--stream-every", type=int, default=Load.stream_every, help="seconds between whole streams")
     run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")
-    run.add_argument("--patience", type=int, default=300, help='seconds after which "eventually" has failed')
+    run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
 
     local = command("local", _local, "starts a cluster on this machine and injects faults", [run])
     local.add_argument("--nodes", type=int, default=8, help="five or more; or 1, for coref serve")
     local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
-    local.add_argument("--faults", type=int, help="draws this many from the kinds; else each strikes once, in order")
+    local.add_argument(
+        "--faults", type=int, help="draws this many from the kinds; else each is injected once, in order"
+    )
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
@@ -77,13 +79,15 @@ def _parser():
     remote.add_argument("--retention", type=int, default=600, help="the service's setting, in seconds")
     remote.add_argument("--gone", type=int, default=0, help="how many nodes you will destroy for good")
 
-    strike = command("strike", _strike, "runs one node of a real cluster, and strikes it when a timetable says so")
-    strike.add_argument("url", help="this machine's node")
-    strike.add_argument("node", nargs="+", help="the command that runs it, after --")
-    strike.add_argument("--first", type=float, required=True, help="Unix time of the first fault, the same for all")
-    strike.add_argument("--plan", default=",".join(timetable.PLAN), help="the faults, with commas between")
-    strike.add_argument("--period", type=float, default=100, help="seconds from one fault to the next")
-    strike.add_argument("--hold", type=float, default=60, help="seconds that each lasts")
+    inject = command(
+        "inject", _inject, "runs one node of a real cluster, and kills or cuts it off when a schedule says so"
+    )
+    inject.add_argument("url", help="this machine's node")
+    inject.add_argument("node", nargs="+", help="the command that runs it, after --")
+    inject.add_argument("--first", type=float, required=True, help="Unix time of the first fault, the same for all")
+    inject.add_argument("--plan", default=",".join(schedule.PLAN), help="the faults, with commas between")
+    inject.add_argument("--period", type=float, default=100, help="seconds from one fault to the next")
+    inject.add_argument("--hold", type=float, default=60, help="seconds that each lasts")
 
     analyse = command("analyse", _analyse, "judges a record again", [judging])
     analyse.add_argument("folder", type=Path)
@@ -125,12 +129,12 @@ def _remote(arguments):
     return _run(runs.remote, arguments, urls=urls, token=_token(), retention=arguments.retention, gone=arguments.gone)
 
 
-def _strike(arguments):
+def _inject(arguments):
     plan = arguments.plan.split(",")
-    if unknown := set(plan) - set(timetable.PLAN):
-        raise SystemExit(f"--plan has {sorted(unknown)}; expected some of {timetable.PLAN}.")
-    machine = timetable.Machine(arguments.url, _token(), arguments.node)
-    timetable.follow(machine, plan, arguments.first, arguments.period, arguments.hold)
+    if unknown := set(plan) - set(schedule.PLAN):
+        raise SystemExit(f"--plan has {sorted(unknown)}; expected some of {schedule.PLAN}.")
+    machine = schedule.Machine(arguments.url, _token(), arguments.node)
+    schedule.follow(machine, plan, arguments.first, arguments.period, arguments.hold)
 
 
 def _token():
@@ -162,7 +166,7 @@ def _run(run, arguments, **more):
     record = Record(folder)
     load = Load(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Load)})
     coref = [str(arguments.coref.resolve())]
-    run(record, coref, load, seed=arguments.seed, patience=arguments.patience, seconds=arguments.seconds, **more)
+    run(record, coref, load, seed=arguments.seed, timeout=arguments.timeout, seconds=arguments.seconds, **more)
     return _judge(record, arguments.jobs)
 
 

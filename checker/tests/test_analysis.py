@@ -1,4 +1,4 @@
-"""Every check can fail: each test doctors an honest record in one way, and names the check that must notice."""
+"""Every check can fail: each test alters a valid record in one way, and names the check that must notice."""
 
 import unittest
 
@@ -6,12 +6,12 @@ from corefcheck import analysis
 from corefcheck.analysis import answers, durable, exact, forward, fresh, quarantine, successors, voters, whole
 from corefcheck.record import Version
 
-from .honest import A_REVISED, B_RIVAL, REFUSED, A, B, C, HonestRecord, ndjson
+from .valid_record import A_REVISED, B_CONFLICTING, REFUSED, A, B, C, ValidRecord, ndjson
 
 
 class AnalysisTest(unittest.TestCase):
     def setUp(self):
-        self.record = HonestRecord()
+        self.record = ValidRecord()
 
     def noticed_by(self, check):
         self.assertIn(check, analysis.CHECKS)
@@ -22,7 +22,7 @@ class AnalysisTest(unittest.TestCase):
 
 
 class WhatIsAllowed(AnalysisTest):
-    def test_the_honest_record(self):
+    def test_the_valid_record(self):
         self.is_allowed()
 
     def test_an_older_epoch_for_a_request_begun_before_the_newer_answer(self):
@@ -122,7 +122,7 @@ class Whole(AnalysisTest):
         self.noticed_by(whole.each_epoch_holds_the_one_before)
 
     def test_a_conflict_whose_winner_comes_and_goes(self):
-        self.record.mention("b in 4", 4, B_RIVAL, "e1")
+        self.record.mention("b in 4", 4, B_CONFLICTING, "e1")
         self.record.mention("b in 5", 5, B, "e1")
         self.noticed_by(whole.each_epoch_holds_the_one_before)
 

@@ -1,10 +1,10 @@
 """The checks of decisions, explanations and changes can fail, and allow what is promised."""
 
-from corefcheck.analysis import answers, decisions, reasons
+from corefcheck.analysis import answers, decisions, explanations_and_changes
 from corefcheck.clients.mentions import HUGE
 
-from .honest import decision, ndjson
 from .test_analysis import AnalysisTest
+from .valid_record import decision, ndjson
 
 SAME = decision("same", "a", "b")
 REVOKED = {**SAME, "status": "revoked", "in_force": False}
@@ -109,15 +109,15 @@ class Reasons(AnalysisTest):
 
     def test_terms_that_do_not_add_up(self):
         self.explains("a", "e1", 5, [7, -1])
-        self.noticed_by(reasons.explanations_add_up)
+        self.noticed_by(explanations_and_changes.explanations_add_up)
 
     def test_a_lone_mention_with_a_gain(self):
         self.explains("c", "e2", 5, [5])
-        self.noticed_by(reasons.a_lone_mention_gains_nothing)
+        self.noticed_by(explanations_and_changes.a_lone_mention_gains_nothing)
 
     def test_a_split_that_is_not_told(self):
         self.tells({"kind": "created", "entity": "e3", "mentions": 1, "into": []})
-        self.noticed_by(reasons.changes_are_those_of_the_assignments)
+        self.noticed_by(explanations_and_changes.changes_are_those_of_the_assignments)
 
 
 class LongChanges(AnalysisTest):
@@ -126,7 +126,9 @@ class LongChanges(AnalysisTest):
             {"epoch": 1, "kind": "split", "entity": "e1", "mentions": n, "into": [{"entity": "e", "mentions": 1}] * n}
             for n in destinations
         ]
-        return [change["mentions"] for change in reasons.whole_changes([{"body": {"changes": entries}}])]
+        return [
+            change["mentions"] for change in explanations_and_changes.whole_changes([{"body": {"changes": entries}}])
+        ]
 
     def test_only_a_full_entry_is_continued(self):
         self.assertEqual([2005], self.joined(1000, 1000, 5))

@@ -2,12 +2,12 @@ import unittest
 
 from corefcheck.analysis import figures
 
-from .honest import A, HonestRecord
+from .valid_record import A, ValidRecord
 
 
 class Figures(unittest.TestCase):
     def setUp(self):
-        self.record = HonestRecord()
+        self.record = ValidRecord()
         self.fault = {
             "start": self.record.now + 0.9,
             "end": self.record.now + 40,

@@ -3,12 +3,36 @@
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
 
-from . import answers, decisions, durable, exact, forward, fresh, quarantine, reasons, successors, voters, whole
+from . import (
+    answers,
+    decisions,
+    durable,
+    exact,
+    explanations_and_changes,
+    forward,
+    fresh,
+    quarantine,
+    successors,
+    voters,
+    whole,
+)
 from .history import Violation
 
 CHECKS = [
     check
-    for module in (durable, whole, forward, exact, fresh, decisions, reasons, answers, successors, voters, quarantine)
+    for module in (
+        durable,
+        whole,
+        forward,
+        exact,
+        fresh,
+        decisions,
+        explanations_and_changes,
+        answers,
+        successors,
+        voters,
+        quarantine,
+    )
     for check in module.CHECKS
 ]
 

@@ -103,9 +103,9 @@ def searches_find_the_very_name(history):
     for exchange in history.answers("search"):
         searches[exchange["epoch"]].append(exchange)
     held = set()
-    for epoch, sightings, _ in history.by_epoch():
-        held.update(sighting.id for sighting in sightings if sighting.version is not None)
-        entities = {sighting.id: sighting.entity for sighting in sightings if sighting.entity}
+    for epoch, observations, _ in history.by_epoch():
+        held.update(observation.id for observation in observations if observation.version is not None)
+        entities = {observation.id: observation.entity for observation in observations if observation.entity}
         for search in searches[epoch]:
             wanted = search["id"]
             unsent = "named" in search and Version(*search["named"]) not in sent

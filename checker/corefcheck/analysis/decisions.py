@@ -63,8 +63,8 @@ def snapshots_obey_their_decisions(history):
     views = collections.defaultdict(list)
     for epoch, listed, _, event in _views(history):
         views[epoch] += [(ruling, decision, event) for ruling, decision in listed.items() if decision]
-    for epoch, sightings, _ in history.by_epoch():
-        entities = {sighting.id: sighting.entity for sighting in sightings if sighting.entity}
+    for epoch, observations, _ in history.by_epoch():
+        entities = {observation.id: observation.entity for observation in observations if observation.entity}
         for (kind, one, other), decision, event in views[epoch]:
             if (decision["status"] == "held" or decision["in_force"]) and one in entities and other in entities:
                 if (entities[one] == entities[other]) != (kind == "same"):

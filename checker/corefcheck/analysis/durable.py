@@ -11,7 +11,7 @@ def nothing_acknowledged_is_lost(history):
         yield Violation("durable", "the last snapshot could not be read, so nothing is known to have survived", {})
         return
     for write in history.acknowledged:
-        if write.get("nudge"):
+        if write.get("triggers_epoch"):
             continue  # Sent only to bring on the last epoch, which need not hold it.
         for version in write["versions"]:
             held = history.last_versions.get(version.id)
@@ -28,7 +28,7 @@ def no_conflict_is_dropped(history):
     unlisted = collections.defaultdict(set)
     for write in history.acknowledged:
         for version in write["versions"]:
-            if version not in rejected and not write.get("nudge"):
+            if version not in rejected and not write.get("triggers_epoch"):
                 unlisted[version.id, version.revision].add(version)
     for (mention_id, revision), versions in unlisted.items():
         held = history.last_versions.get(mention_id)

@@ -6,7 +6,7 @@ import statistics
 
 QUERIES = {"latest", "snapshot", "mention", "entity", "search", "conflicts", "backlog"}
 QUERIES |= {"explanation", "decision", "decisions-of", "changes"}
-AFTERMATH = 5
+SECONDS_AFTER_HEALING = 5
 """Seconds after its healing in which queries still count towards a fault, unless the next is under way."""
 
 
@@ -21,7 +21,10 @@ def measure(history, fault):
         exchange
         for exchange in history.exchanges
         if exchange["end"] >= start
-        and (exchange["start"] <= end or (exchange["start"] <= end + AFTERMATH and exchange["end"] < following))
+        and (
+            exchange["start"] <= end
+            or (exchange["start"] <= end + SECONDS_AFTER_HEALING and exchange["end"] < following)
+        )
     ]
     elsewhere = [exchange for exchange in during if exchange["node"] not in fault["nodes"]]
     queries = [exchange for exchange in elsewhere if exchange["op"] in QUERIES]

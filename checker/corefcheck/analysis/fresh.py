@@ -32,7 +32,7 @@ def with_due_epochs(history, writes):
 def snapshots_hold_what_is_due(history):
     waiting = collections.deque(with_due_epochs(history, history.writes))
     revisions = {}
-    for epoch, sightings, streams in history.by_epoch():
+    for epoch, observations, streams in history.by_epoch():
         while waiting and waiting[0][0] <= epoch:
             for version in waiting.popleft()[1]["versions"]:
                 revisions[version.id] = max(version.revision, revisions.get(version.id, version.revision))
@@ -45,7 +45,7 @@ def snapshots_hold_what_is_due(history):
         for stream, lines in streams:
             for missing in revisions.keys() - {line.id for line in lines}:
                 yield Violation("fresh", f"{missing!r} is due in epoch {epoch}, and not in it", stream.event)
-        for mention_id, version, _, event in sightings:
+        for mention_id, version, _, event in observations:
             due = revisions.get(mention_id)
             if due is not None and (version is None or (isinstance(version, Version) and version.revision < due)):
                 yield Violation(

@@ -17,7 +17,7 @@ REFUSED = range(400, 500)
 WRITES = {"ingest", "decide", "revoke"}
 
 NOT_READ = object()
-"""The version in a sighting that shows the mention's entity but not its body."""
+"""The version in a observation that shows the mention's entity but not its body."""
 
 
 class Violation(NamedTuple):
@@ -31,7 +31,7 @@ class Violation(NamedTuple):
         return f"{self.detail} ({when}{where})"
 
 
-class Sighting(NamedTuple):
+class Observation(NamedTuple):
     """What one answer showed of one mention. The version is None if the mention was absent."""
 
     id: str
@@ -145,38 +145,40 @@ class History:
         return sorted((Stream(s[0]["op"], s[0]["pinned"], s) for s in whole), key=lambda stream: stream.epoch)
 
     def read(self, stream):
-        """The stream's lines as sightings. They are not kept, because a run has millions."""
-        sightings = []
+        """The stream's lines as observations. They are not kept, because a run has millions."""
+        observations = []
         for part in stream.slices:
             for line in self.lines(part):
                 if line not in self._parsed_lines:
                     self._parsed_lines[line] = _parse(stream.op, line)
-                sightings.append(Sighting(*self._parsed_lines[line], part))
-        return sightings
+                observations.append(Observation(*self._parsed_lines[line], part))
+        return observations
 
     @functools.cached_property
-    def sightings(self):
+    def observations(self):
         """What the answers other than streams showed, by epoch."""
         found = collections.defaultdict(list)
         for exchange in self.answered:
-            body, sightings = exchange.get("body"), found[exchange["epoch"]]
+            body, observations = exchange.get("body"), found[exchange["epoch"]]
             if exchange["op"] in ("mention", "explanation") and exchange["status"] == 404:
-                sightings.append(Sighting(exchange["id"], None, None, exchange))
+                observations.append(Observation(exchange["id"], None, None, exchange))
             elif exchange["op"] == "mention":
-                sightings.append(Sighting(exchange["id"], Version(*body["mention"]), body["entity"], exchange))
+                observations.append(Observation(exchange["id"], Version(*body["mention"]), body["entity"], exchange))
             elif exchange["op"] == "explanation":
-                sightings.append(Sighting(exchange["id"], NOT_READ, body["entity"], exchange))
+                observations.append(Observation(exchange["id"], NOT_READ, body["entity"], exchange))
             elif exchange["op"] == "entity" and exchange["status"] == 200:
-                sightings.extend(Sighting(v[0], Version(*v), body["id"], exchange) for v in body["mentions"])
+                observations.extend(Observation(v[0], Version(*v), body["id"], exchange) for v in body["mentions"])
             elif exchange["op"] == "conflicts" and exchange["status"] == 200:
-                sightings.extend(Sighting(c["id"], Version(*c["kept"]), None, exchange) for c in body["conflicts"])
+                observations.extend(
+                    Observation(c["id"], Version(*c["kept"]), None, exchange) for c in body["conflicts"]
+                )
         return found
 
     def by_epoch(self):
-        """For each epoch in order: its number, its sightings, and its streams with theirs."""
-        for epoch in sorted({*self.sightings, *(stream.epoch for stream in self.streams)}):
+        """For each epoch in order: its number, its observations, and its streams with theirs."""
+        for epoch in sorted({*self.observations, *(stream.epoch for stream in self.streams)}):
             streams = [(stream, self.read(stream)) for stream in self.streams if stream.epoch == epoch]
-            yield epoch, [*self.sightings.get(epoch, []), *(s for _, lines in streams for s in lines)], streams
+            yield epoch, [*self.observations.get(epoch, []), *(s for _, lines in streams for s in lines)], streams
 
     def consecutive_partitions(self):
         """Pairs of (stream, each entity's mentions), wherever the assignments of two epochs in a row were read."""
@@ -196,7 +198,7 @@ class History:
         """The version of each mention in the last snapshot, or None if that could not be read."""
         for stream in self.streams:
             if stream.op == "mentions" and stream.epoch == self.last_epoch:
-                return {sighting.id: sighting.version for sighting in self.read(stream)}
+                return {observation.id: observation.version for observation in self.read(stream)}
         return None
 
 

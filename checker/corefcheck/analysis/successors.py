@@ -2,8 +2,8 @@
 
 import collections
 
+from .explanations_and_changes import whole_changes
 from .history import Violation
-from .reasons import whole_changes
 
 
 def retired_ids_lead_to_most_of_their_mentions(history):
@@ -14,8 +14,8 @@ def retired_ids_lead_to_most_of_their_mentions(history):
             read.update(range(pages[0]["body"]["from"], pages[0]["body"]["to"] + 1))
             for change in whole_changes(pages):
                 most = max(share["mentions"] for share in change["into"])
-                heirs = [share["entity"] for share in change["into"] if share["mentions"] == most]
-                merges[change["entity"]][change["epoch"]] = heirs
+                targets = [share["entity"] for share in change["into"] if share["mentions"] == most]
+                merges[change["entity"]][change["epoch"]] = targets
     for exchange in history.answers("entity"):
         wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
         if epoch in read and answered not in (allowed := _successors(merges, wanted, 0, epoch)):
@@ -27,7 +27,7 @@ def _successors(merges, entity, after, until):
     retired = min((epoch for epoch in merges.get(entity, ()) if after < epoch <= until), default=None)
     if retired is None:
         return {entity}
-    return {last for heir in merges[entity][retired] for last in _successors(merges, heir, retired, until)}
+    return {last for target in merges[entity][retired] for last in _successors(merges, target, retired, until)}
 
 
 CHECKS = [retired_ids_lead_to_most_of_their_mentions]

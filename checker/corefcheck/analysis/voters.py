@@ -1,4 +1,4 @@
-"""ZooKeeper's voters hold the same data. A difference may harm no client until that voter leads."""
+"""ZooKeeper's voters hold the same data. A difference may failure no client until that voter leads."""
 
 import collections
 

@@ -49,11 +49,11 @@ def each_epoch_is_one_assignment(history):
     for exchange in history.answers("entity", "search"):
         for entity in exchange["body"].get("entities", [exchange["body"]]):
             sized[exchange["epoch"]].append((entity, exchange))
-    for epoch, sightings, streams in history.by_epoch():
-        yield from _sightings_agree(epoch, sightings)
+    for epoch, observations, streams in history.by_epoch():
+        yield from _observations_agree(epoch, observations)
         sizes = None
         for stream, lines in streams:
-            yield from _stream_is_complete(history, stream, lines, sightings)
+            yield from _stream_is_complete(history, stream, lines, observations)
             if stream.op == "assignments":
                 sizes = collections.Counter(line.entity for line in lines)
         said = {}
@@ -65,9 +65,9 @@ def each_epoch_is_one_assignment(history):
                 )
 
 
-def _sightings_agree(epoch, sightings):
+def _observations_agree(epoch, observations):
     present, versions, entities, types = {}, {}, {}, {}
-    for mention_id, version, entity, event in sightings:
+    for mention_id, version, entity, event in observations:
         if present.setdefault(mention_id, version is not None) != (version is not None):
             yield Violation("whole", f"{mention_id!r} is both in epoch {epoch} and not in it", event)
         if isinstance(version, Version) and versions.setdefault(mention_id, version) != version:
@@ -81,7 +81,7 @@ def _sightings_agree(epoch, sightings):
             yield Violation("whole", f"{entity} holds a person and a company in epoch {epoch}", {})
 
 
-def _stream_is_complete(history, stream, lines, sightings):
+def _stream_is_complete(history, stream, lines, observations):
     ids = {line.id for line in lines}
     counted = {"mentions": len(ids)}
     if stream.op == "assignments":
@@ -94,18 +94,18 @@ def _stream_is_complete(history, stream, lines, sightings):
             yield Violation(
                 "whole", f"the snapshot has {said} {name}, and its stream ended cleanly with {count}", stream.event
             )
-    for missing in {sighting.id for sighting in sightings if sighting.version is not None} - ids:
+    for missing in {observation.id for observation in observations if observation.version is not None} - ids:
         yield Violation("whole", f"{missing!r} is in epoch {stream.epoch}, and not in its stream", stream.event)
 
 
 def each_epoch_holds_the_one_before(history):
     """No mention leaves, and none goes back to a body that it had left or to a lower revision."""
     held, versions, left = set(), {}, set()
-    for epoch, sightings, streams in history.by_epoch():
+    for epoch, observations, streams in history.by_epoch():
         for stream, lines in streams:
             for missing in held - {line.id for line in lines}:
                 yield Violation("whole", f"{missing!r} was in an earlier epoch, and is not in {epoch}", stream.event)
-        for mention_id, version, _, event in sightings:
+        for mention_id, version, _, event in observations:
             if version is None and mention_id in held:
                 yield Violation("whole", f"{mention_id!r} was in an earlier epoch, and is not in {epoch}", event)
             elif isinstance(version, Version) and (earlier := versions.setdefault(mention_id, version)) != version:
@@ -113,14 +113,14 @@ def each_epoch_holds_the_one_before(history):
                     yield Violation("whole", f"epoch {epoch} went back from {earlier} to {version}", event)
                 left.add(earlier)
                 versions[mention_id] = version
-        held.update(sighting.id for sighting in sightings if sighting.version is not None)
+        held.update(observation.id for observation in observations if observation.version is not None)
 
 
 def only_what_was_sent_is_there(history):
     """Each body is one that was sent before, and not only in requests that were refused."""
     sent_ids = {version.id for version in history.first_sent}
-    for epoch, sightings, _ in history.by_epoch():
-        for mention_id, version, _, event in sightings:
+    for epoch, observations, _ in history.by_epoch():
+        for mention_id, version, _, event in observations:
             if version is None or not history.ours(mention_id):
                 continue
             if version is NOT_READ:

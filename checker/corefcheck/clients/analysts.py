@@ -3,7 +3,7 @@
 import json
 from urllib.parse import quote, urlencode
 
-CIRCLE = 6
+GROUP_SIZE = 6
 """So many mentions are ruled on together."""
 
 
@@ -11,7 +11,7 @@ class Analysts:
     def __init__(self, api, readers):
         self._api = api
         self._readers = readers
-        self._circles = []
+        self._groups = []
         self._made = []
 
     def step(self, rng, url):
@@ -34,22 +34,22 @@ class Analysts:
                 self._api.call(url, "decisions-of", path)
 
     def _decide_anew(self, rng, url):
-        if not self._circles or rng.random() < 0.1:
-            self._form_circle(rng)
-        if self._circles:
-            pair = rng.sample(rng.choice(self._circles[-3:]), 2)
+        if not self._groups or rng.random() < 0.1:
+            self._form_group(rng)
+        if self._groups:
+            pair = rng.sample(rng.choice(self._groups[-3:]), 2)
             self._decide(rng, url, [rng.choice(["same", "different"]), *sorted(pair)])
 
-    def _form_circle(self, rng):
+    def _form_group(self, rng):
         """Some of one entity and some of others, mostly of one type, so that both kinds overrule the evidence."""
         found = list(self._readers.found)
         if found:
             first = rng.choice(found)
             mates = [other.id for other in found if other.entity == first.entity]
-            strangers = [other.id for other in found if other.type == first.type or rng.random() < 0.05]
-            circle = {*mates[: CIRCLE // 2], *rng.choices(strangers, k=CIRCLE // 2)}
-            if len(circle) > 1:
-                self._circles.append(sorted(circle))
+            outsiders = [other.id for other in found if other.type == first.type or rng.random() < 0.05]
+            group = {*mates[: GROUP_SIZE // 2], *rng.choices(outsiders, k=GROUP_SIZE // 2)}
+            if len(group) > 1:
+                self._groups.append(sorted(group))
 
     def _decide(self, rng, url, ruling):
         body = {"kind": ruling[0], "mentions": rng.sample(ruling[1:], 2), "author": "checker"}

@@ -131,7 +131,7 @@ class Readers:
 
     def _list_entity(self, rng, url, wanted):
         path, limit = "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200])
-        self._ask(url, partial(self._pages, rng, op="entity", path=path, limit=limit, most=6, id=wanted))
+        self._ask(url, partial(self._pages, rng, op="entity", path=path, limit=limit, max_pages=6, id=wanted))
 
     def search(self, rng, url):
         if not self._writers.sent:
@@ -146,11 +146,11 @@ class Readers:
         notes = {"query": query, "id": mention["id"], "named": Version.of(mention)}
         self._ask(url, partial(self._api.call, op="search", path=path, **notes))
 
-    def _pages(self, rng, url, op, path, limit, most, parameters=(), **notes):
+    def _pages(self, rng, url, op, path, limit, max_pages, parameters=(), **notes):
         """Follows a cursor, each page at another node. The pages, or None if the listing did not reach its end."""
         notes["listing"] = next(self._listings)
         query, pages = dict(parameters, limit=limit), []
-        for _ in range(most):
+        for _ in range(max_pages):
             page = self._api.call(url, op, f"{path}?{urlencode(query)}", **notes)
             if page["status"] != 200:
                 return None

@@ -33,7 +33,7 @@ class Load:
 
 
 class Workload:
-    def __init__(self, api, coref, load, seed, patience):
+    def __init__(self, api, coref, load, seed, timeout):
         self.api = api
         self.record = api.record
         self.urls = []
@@ -44,7 +44,7 @@ class Workload:
         self.coref = coref
         self._load = load
         self._seed = seed
-        self._patience = patience
+        self._timeout = timeout
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
         self._silent = False
@@ -55,7 +55,7 @@ class Workload:
         self._due = None
 
     def start(self, urls, retention):
-        first = wait_for(lambda: self._latest(urls), self._patience)
+        first = wait_for(lambda: self._latest(urls), self._timeout)
         if not first:
             raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
         self._next_epoch = self.readers.merges_read_to = first["epoch"]
@@ -116,10 +116,10 @@ class Workload:
         for thread in self._threads:
             thread.join()
         if gone:
-            left = wait_for(lambda: self._answering(len(self.urls) - gone), self._patience)
+            left = wait_for(lambda: self._answering(len(self.urls) - gone), self._timeout)
             self.record.probe("progress", left, f"no more than {gone} nodes are gone")
             self.urls[:] = left or self.urls
-        last = wait_for(self._quiet_snapshot, self._patience)
+        last = wait_for(self._quiet_snapshot, self._timeout)
         if not self.record.probe(
             "progress", last, "after the last write, epochs come until one is settled, and then stop"
         ):
@@ -137,9 +137,9 @@ class Workload:
         for name, reading in readings.items():
             self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
         for url in self.urls:
-            answers = wait_for(lambda url=url: self._latest([url]), self._patience)
+            answers = wait_for(lambda url=url: self._latest([url]), self._timeout)
             self.record.probe("progress", answers, f"{url} answers in the end")
-        alike = wait_for(lambda: compare_trees(self.api, rng.choice(self.urls)), self._patience)
+        alike = wait_for(lambda: compare_trees(self.api, rng.choice(self.urls)), self._timeout)
         self.record.probe("voters", alike, "in the end the status shows the same tree for every voter")
         for _ in range(LAST_SEARCHES):
             self.readers.search(rng, rng.choice(self.urls))
@@ -158,7 +158,7 @@ class Workload:
             self._due = before["epoch"] + 2
         if before["epoch"] < self._due:
             # Epochs stop when nothing waits, and E+2 is the first that is promised.
-            self.writers.send(self._rng.choice(self.urls), self.writers.new_batch(self._rng, 1), nudge=True)
+            self.writers.send(self._rng.choice(self.urls), self.writers.new_batch(self._rng, 1), triggers_epoch=True)
             wait_for(lambda: (self._latest(self.urls) or before)["epoch"] > before["epoch"], 20)
             return None
         time.sleep(5)

@@ -58,7 +58,7 @@ class Writers:
             self._api.call(url, "latest", "/v1/snapshots/latest")
         return exchange
 
-    def entrust(self, url, batch):
+    def record_external_send(self, url, batch):
         """Notes that another program sends the batch from now on: a request in doubt."""
         now = self._api.record.now()
         request = {"op": "ingest", "node": url, "path": "/v1/mentions", "batch": batch.number}

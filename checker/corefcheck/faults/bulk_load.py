@@ -16,61 +16,61 @@ REQUEST = 4000
 PASS_DONE = re.compile(r"epoch \d+: pass \d+ of \d+ is done")
 
 
-def lose_node(scene):
-    node = scene.rng.choice(scene.cluster.others(scene.holder("distributor")))
-    harm = scene.rng.choice([kill_node, pause_node, *(CUTS if scene.cluster.network.can_cut else [])])
-    with harm(scene, node, None), scene.fault([node], what=harm.__name__):
-        scene.outlast(node)
+def lose_node(injector):
+    node = injector.rng.choice(injector.cluster.others(injector.node_with("distributor")))
+    failure = injector.rng.choice([kill_node, pause_node, *(CUTS if injector.cluster.network.can_cut else [])])
+    with failure(injector, node, None), injector.fault([node], what=failure.__name__):
+        injector.await_progress_without(node)
 
 
-def kill_distributor(scene):
-    node = scene.holder("distributor")
+def kill_distributor(injector):
+    node = injector.node_with("distributor")
     node.signal(signal.SIGKILL, "distributor")
-    with scene.fault([node]):
-        scene.outlast(node)
+    with injector.fault([node]):
+        injector.await_progress_without(node)
 
 
-def power_loss(scene):
-    storage.power_loss(scene, moment="any")
+def power_loss(injector):
+    storage.power_loss(injector, moment="any")
 
 
-def during_load(scene, strike):
-    """A gateway is killed while the base is sent, and `strike` follows once a pass is done.
+def during_load(injector, inject):
+    """A gateway is killed while the base is sent, and `inject` follows once a pass is done.
 
     The base has repeats, conflicts and revisions under other names, so the bodies of one id fall into different passes.
     """
-    cluster, workload = scene.cluster, scene.workload
+    cluster, workload = injector.cluster, injector.workload
     with workload.without_writes():  # So that with --base 0 the load finds the cluster empty, and with no model.
         requests = EPOCHS_WORTH * cluster.shards * cluster.backlog // REQUEST
-        batches = [workload.writers.mixed_batch(scene.rng, REQUEST) for _ in range(requests)]
-        scene.expect_copies()
-        _send_and_kill_a_gateway(scene, batches)
-    before = scene.read("/v1/snapshots/latest")["epoch"]
+        batches = [workload.writers.mixed_batch(injector.rng, REQUEST) for _ in range(requests)]
+        injector.expect_copies()
+        _send_and_kill_a_gateway(injector, batches)
+    before = injector.read("/v1/snapshots/latest")["epoch"]
 
     def in_passes():
         return any(PASS_DONE.search(node.log("distributor")) for node in cluster.nodes)
 
-    scene.expect("the load goes on", lambda: in_passes() or workload.readers.newest >= before + 2)
-    scene.record.probe("checker", in_passes(), "the load is taken in passes")
-    time.sleep(scene.rng.uniform(0, 2))
-    strike(scene)
-    scene.expect("the load is resolved", lambda: workload.readers.newest >= before + 2)
-    workload.read_changes_since(scene.rng, before)
-    workload.export(scene.rng)
+    injector.expect("the load goes on", lambda: in_passes() or workload.readers.newest >= before + 2)
+    injector.record.probe("checker", in_passes(), "the load is taken in passes")
+    time.sleep(injector.rng.uniform(0, 2))
+    inject(injector)
+    injector.expect("the load is resolved", lambda: workload.readers.newest >= before + 2)
+    workload.read_changes_since(injector.rng, before)
+    workload.export(injector.rng)
 
 
-def _send_and_kill_a_gateway(scene, batches):
+def _send_and_kill_a_gateway(injector, batches):
     """Its requests are sent again when it is back, though it may have stored them."""
-    nodes = scene.cluster.nodes
-    victim = scene.rng.choice(scene.cluster.others(scene.holder("distributor")))
+    nodes = injector.cluster.nodes
+    victim = injector.rng.choice(injector.cluster.others(injector.node_with("distributor")))
     with ThreadPoolExecutor(len(nodes)) as pool:
         sending = pool.map(
-            lambda node, share: [hard_input.send(scene, node, batch) for batch in share],
+            lambda node, share: [hard_input.send(injector, node, batch) for batch in share],
             nodes,
             [batches[first :: len(nodes)] for first in range(len(nodes))],
         )
-        acknowledged_at = scene.workload.writers.acknowledged_at
-        scene.expect("the gateway acknowledges a request", lambda: victim.url in acknowledged_at)
+        acknowledged_at = injector.workload.writers.acknowledged_at
+        injector.expect("the gateway acknowledges a request", lambda: victim.url in acknowledged_at)
         victim.signal(signal.SIGKILL, "server")
-        with scene.fault([victim], what="gateway killed"):
+        with injector.fault([victim], what="gateway killed"):
             list(sending)

@@ -4,17 +4,17 @@ import fnmatch
 from functools import partial
 
 from . import (
-    abuse,
     bulk_load,
     combinations,
-    endings,
+    gray_failures,
     hard_input,
+    hostile_clients,
     idle,
-    limping,
     lost_ledgers,
     membership,
     operations,
     outages,
+    salvage_and_restore,
     security,
     spark,
     storage,
@@ -31,30 +31,36 @@ class Kind:
 def _outages():
     roles = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "master", "worker"]
     for role in roles:
-        yield f"kill-{role}", Kind(partial(outages.outage, harm=outages.kill_role, role=role))
-        yield f"pause-{role}", Kind(partial(outages.outage, harm=outages.pause_role, role=role))
-        yield f"block-{role}", Kind(partial(outages.outage, harm=outages.block_role, role=role), "namespaces")
-    yield "kill-supervisor", Kind(partial(outages.outage, harm=outages.kill_role, role="supervisor"))
-    harms = {"kill": outages.kill_node, "stop": outages.stop_node, "pause": outages.pause_node}
-    harms.update(cut=outages.cut_node, deafen=outages.deafen_node, mute=outages.mute_node)
-    for verb, harm in harms.items():
+        yield f"kill-{role}", Kind(partial(outages.outage, failure=outages.kill_role, role=role))
+        yield f"pause-{role}", Kind(partial(outages.outage, failure=outages.pause_role, role=role))
+        yield f"block-{role}", Kind(partial(outages.outage, failure=outages.block_role, role=role), "namespaces")
+    yield "kill-supervisor", Kind(partial(outages.outage, failure=outages.kill_role, role="supervisor"))
+    failures = {"kill": outages.kill_node, "stop": outages.stop_node, "pause": outages.pause_node}
+    failures.update({"cut": outages.cut_node, "cut-to": outages.drop_inbound, "cut-from": outages.drop_outbound})
+    for verb, failure in failures.items():
         for role in ("node", "zookeeper-leader", "distributor", "master"):
             name = f"{verb}-node" if role == "node" else f"{verb}-node-of-{role}"
             yield (
                 name,
-                Kind(partial(outages.outage, harm=harm, role=role), *(["namespaces"] if harm in outages.CUTS else [])),
+                Kind(
+                    partial(outages.outage, failure=failure, role=role),
+                    *(["namespaces"] if failure in outages.CUTS else []),
+                ),
             )
     for moment in ("mid-round", "before-publishing", "after-publishing"):
         yield (
             f"deposed-distributor-{moment}",
-            Kind(partial(outages.outage, harm=outages.pause_role, role="distributor", moment=moment)),
+            Kind(partial(outages.outage, failure=outages.pause_role, role="distributor", moment=moment)),
         )
 
 
 def _spark():
-    for verb, harm in {"kill": outages.kill_role, "pause": outages.pause_role}.items():
-        yield f"{verb}-master-and-distributor", Kind(partial(spark.master_and_distributor, harm=harm))
-    yield "cut-master-and-distributor", Kind(partial(spark.master_and_distributor, harm=outages.cut_node), "namespaces")
+    for verb, failure in {"kill": outages.kill_role, "pause": outages.pause_role}.items():
+        yield f"{verb}-master-and-distributor", Kind(partial(spark.master_and_distributor, failure=failure))
+    yield (
+        "cut-master-and-distributor",
+        Kind(partial(spark.master_and_distributor, failure=outages.cut_node), "namespaces"),
+    )
     for role in ("master", "worker", "executor"):
         yield f"kill-every-{role}", Kind(partial(spark.kill_every, role=role))
     yield "pause-every-master", Kind(spark.pause_every_master)
@@ -63,8 +69,8 @@ def _spark():
     yield "paused-driver", Kind(spark.paused_driver)
 
 
-def _bulk_load(strike, *needs):
-    return Kind(partial(bulk_load.during_load, strike=strike), "to come first", f"--set {bulk_load.SETTING}", *needs)
+def _bulk_load(inject, *needs):
+    return Kind(partial(bulk_load.during_load, inject=inject), "to come first", f"--set {bulk_load.SETTING}", *needs)
 
 
 KINDS = {
@@ -88,9 +94,9 @@ KINDS = {
     "restart-while-cut-off": Kind(outages.restart_while_cut_off, "namespaces"),
     "crash-loop": Kind(outages.crash_loop),
     "kill-successors": Kind(outages.kill_successors),
-    "lossy-node": Kind(limping.lossy_node, "namespaces"),
-    "flapping-node": Kind(limping.flapping_node, "namespaces"),
-    "slow-node": Kind(limping.slow_node),
+    "lossy-node": Kind(gray_failures.lossy_node, "namespaces"),
+    "flapping-node": Kind(gray_failures.flapping_node, "namespaces"),
+    "slow-node": Kind(gray_failures.slow_node),
     "large-epoch": Kind(operations.large_epoch, "a larger --backlog"),
     "only-two-left": Kind(outages.only_two_left),
     "only-two-bookies": Kind(outages.only_two_bookies),
@@ -98,8 +104,8 @@ KINDS = {
     "empty-disk": Kind(storage.empty_disk),
     "two-empty-disks": Kind(partial(storage.empty_disk, count=2)),
     "old-disk": Kind(storage.old_disk),
-    "voter-with-empty-disk": Kind(partial(storage.forgetful_voter, empty=True), "namespaces"),
-    "voter-with-old-disk": Kind(partial(storage.forgetful_voter, empty=False), "namespaces"),
+    "voter-with-empty-disk": Kind(partial(storage.stale_voter, empty=True), "namespaces"),
+    "voter-with-old-disk": Kind(partial(storage.stale_voter, empty=False), "namespaces"),
     "corrupt-segments": Kind(partial(storage.corrupt_segments, while_running=False)),
     "corrupt-segments-in-use": Kind(partial(storage.corrupt_segments, while_running=True)),
     "corrupt-bookie": Kind(partial(storage.corrupt_files_of, role="bookie")),
@@ -111,7 +117,7 @@ KINDS = {
     "masters-gone-for-good": Kind(partial(storage.three_gone_for_good, roles=["master"] * 3), "six nodes"),
     "derived-ledgers-lost": Kind(lost_ledgers.derived_lost),
     "record-ledgers-away": Kind(lost_ledgers.record_away),
-    "gone-from-cramped-disks": Kind(storage.gone_from_cramped_disks, "loop devices"),
+    "gone-from-nearly-full-disks": Kind(storage.gone_from_nearly_full_disks, "loop devices"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
     "power-loss-while-recovering": Kind(storage.power_loss_while_recovering, "loop devices"),
@@ -127,26 +133,26 @@ KINDS = {
     "drain-interrupted": Kind(operations.drain_interrupted),
     "refit-and-kill": Kind(operations.refit_and_kill),
     "ingest-command-and-kill": Kind(operations.ingest_command_and_kill),
-    "overload": Kind(abuse.overload),
-    "overload-on-cramped-disks": Kind(abuse.overload_on_cramped_disks, "loop devices"),
-    "flood-of-queries": Kind(abuse.flood_of_queries),
-    "slow-requests": Kind(abuse.slow_requests),
-    "oversized-requests": Kind(abuse.oversized_requests),
-    "strangers": Kind(security.strangers),
+    "overload": Kind(hostile_clients.overload),
+    "overload-on-nearly-full-disks": Kind(hostile_clients.overload_on_nearly_full_disks, "loop devices"),
+    "flood-of-queries": Kind(hostile_clients.flood_of_queries),
+    "slow-requests": Kind(hostile_clients.slow_requests),
+    "oversized-requests": Kind(hostile_clients.oversized_requests),
+    "unauthenticated-peers": Kind(security.unauthenticated_peers),
     "wide-filings": Kind(hard_input.wide_filings),
     "huge-entity": Kind(hard_input.huge_entity),
-    "idle-kill-distributor": Kind(partial(idle.while_idle, strike=idle.kill_distributor)),
-    "idle-depose-distributor": Kind(partial(idle.while_idle, strike=idle.depose_distributor)),
-    "idle-kill-node": Kind(partial(idle.while_idle, strike=idle.kill_any_node)),
-    "idle-interrupted": Kind(partial(idle.while_idle, strike=idle.interrupt)),
+    "idle-kill-distributor": Kind(partial(idle.while_idle, inject=idle.kill_distributor)),
+    "idle-depose-distributor": Kind(partial(idle.while_idle, inject=idle.depose_distributor)),
+    "idle-kill-node": Kind(partial(idle.while_idle, inject=idle.kill_any_node)),
+    "idle-interrupted": Kind(partial(idle.while_idle, inject=idle.interrupt)),
     "failing-mentions": Kind(hard_input.failing_mentions, "--failing-name"),
-    "salvage-one-shard": Kind(partial(endings.salvage, whole_bookies=False)),
-    "salvage-three-bookies": Kind(partial(endings.salvage, whole_bookies=True)),
-    "restore-under-kills": Kind(endings.restore_under_kills),
+    "salvage-one-shard": Kind(partial(salvage_and_restore.salvage, whole_bookies=False)),
+    "salvage-three-bookies": Kind(partial(salvage_and_restore.salvage, whole_bookies=True)),
+    "restore-under-kills": Kind(salvage_and_restore.restore_under_kills),
 }
-OPENINGS = [name for name, kind in KINDS.items() if "to come first" in kind.needs]
-"""They strike a cluster that has only just been founded."""
-ENDINGS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
+FIRST_KINDS = [name for name, kind in KINDS.items() if "to come first" in kind.needs]
+"""They need a cluster that has only just been founded."""
+FINAL_KINDS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
 """They come after the clients have stopped, and the last snapshot was read."""
 HEAVY = ("overload", "wide-filings", "huge-entity", "idle")
 """Kinds that begin so leave every stream long."""
@@ -154,7 +160,7 @@ FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]
 
 
-def lacking(name, cluster, number):
+def missing_requirement(name, cluster, number):
     """What this kind needs and the cluster lacks, or None."""
     if not cluster.distributed and name not in FOR_ONE_PROCESS:
         return "a cluster"
@@ -182,10 +188,10 @@ def matching(patterns):
 
 
 def shuffled(names, count, rng):
-    """One opening, then each kind once before any comes again. The heavy ones come last."""
-    openings = [name for name in names if name in OPENINGS]
-    others = [name for name in names if name not in OPENINGS]
-    plan = rng.sample(openings, min(1, len(openings)))
+    """One of the first kinds, then each kind once before any comes again. The heavy ones come last."""
+    firsts = [name for name in names if name in FIRST_KINDS]
+    others = [name for name in names if name not in FIRST_KINDS]
+    plan = rng.sample(firsts, min(1, len(firsts)))
     while others and len(plan) < count:
         plan += rng.sample(others, len(others))
     return sorted(plan[:count], key=lambda name: name.startswith(HEAVY))

@@ -16,93 +16,99 @@ DERIVED = ["entities", "profiles", "model"]
 MAX_REMOVALS = 4
 
 
-def derived_lost(scene):
+def derived_lost(injector):
     """They are made again with no operator, even if the distributor dies meanwhile."""
-    cluster = scene.cluster
-    scene.expect_copies()
-    kinds = scene.rng.sample(DERIVED, scene.rng.randint(1, len(DERIVED)))
-    shards = scene.rng.sample(range(cluster.shards), scene.rng.choice([1, cluster.shards]))
-    rebuilds, before = cluster.rebuilds(), scene.workload.readers.newest
-    with scene.fault(cluster.nodes, what=f"{kinds} of {len(shards)} shards"):
-        take_away(scene, kinds, shards, Path.unlink, lambda: cluster.rebuilds() > rebuilds)
-        scene.expect("the derived data is made again", lambda: cluster.rebuilds() > rebuilds)
-        if scene.rng.random() < 0.5:
-            scene.holder("distributor").signal(signal.SIGKILL, "distributor")
-        scene.expect_progress(cluster.nodes)
-    scene.workload.read_changes_since(scene.rng, before)
-    scene.expect("nothing is listed as lost", lambda: not lost(scene)["ledgers"], "status")
-    scene.expect_copies()
+    cluster = injector.cluster
+    injector.expect_copies()
+    kinds = injector.rng.sample(DERIVED, injector.rng.randint(1, len(DERIVED)))
+    shards = injector.rng.sample(range(cluster.shards), injector.rng.choice([1, cluster.shards]))
+    rebuilds, before = cluster.rebuilds(), injector.workload.readers.newest
+    with injector.fault(cluster.nodes, what=f"{kinds} of {len(shards)} shards"):
+        take_away(injector, kinds, shards, Path.unlink, lambda: cluster.rebuilds() > rebuilds)
+        injector.expect("the derived data is made again", lambda: cluster.rebuilds() > rebuilds)
+        if injector.rng.random() < 0.5:
+            injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
+        injector.expect_progress(cluster.nodes)
+    injector.workload.read_changes_since(injector.rng, before)
+    injector.expect("nothing is listed as lost", lambda: not lost(injector)["ledgers"], "status")
+    injector.expect_copies()
 
 
-def record_away(scene):
+def record_away(injector):
     """The status says what is lost, and nothing is given up unasked: when one copy returns, all goes on."""
-    cluster, aside = scene.cluster, scene.cluster.folder / "disks" / "aside"
-    scene.expect_copies()
+    cluster, aside = injector.cluster, injector.cluster.folder / "disks" / "aside"
+    injector.expect_copies()
     aside.mkdir()
-    with scene.fault(cluster.nodes):
-        shard = scene.rng.randrange(cluster.shards)
+    with injector.fault(cluster.nodes):
+        shard = injector.rng.randrange(cluster.shards)
         files = take_away(
-            scene, [RECORD], [shard], lambda file: shutil.move(file, aside / file.name), lambda: _lists_record(scene)
+            injector,
+            [RECORD],
+            [shard],
+            lambda file: shutil.move(file, aside / file.name),
+            lambda: _lists_record(injector),
         )
-        expect_record_lost(scene)
-        time.sleep(scene.rng.uniform(0, 10))
-    with all_stopped(scene):
+        expect_record_lost(injector)
+        time.sleep(injector.rng.uniform(0, 10))
+    with all_stopped(injector):
         for name, file in {file.name: file for file in files}.items():
             shutil.move(aside / name, file)
     aside.rmdir()
-    scene.recover()
-    scene.expect("nothing is listed as lost", lambda: not lost(scene)["ledgers"], "status")
-    scene.expect_copies()
+    injector.recover()
+    injector.expect("nothing is listed as lost", lambda: not lost(injector)["ledgers"], "status")
+    injector.expect_copies()
 
 
-def expect_record_lost(scene):
-    scene.expect("the status lists the lost record", lambda: _lists_record(scene), "status")
-    scene.expect(
-        "the status has no full margin", lambda: not scene.cluster.has_all_copies(scene.cluster.nodes), "status"
+def expect_record_lost(injector):
+    injector.expect("the status lists the lost record", lambda: _lists_record(injector), "status")
+    injector.expect(
+        "the status has no full margin", lambda: not injector.cluster.has_all_copies(injector.cluster.nodes), "status"
     )
 
 
-def _lists_record(scene):
-    now = lost(scene)
+def _lists_record(injector):
+    now = lost(injector)
     return now["needs_salvage"] and any(ledger["kind"] == "record" for ledger in now["ledgers"])
 
 
-def lost(scene):
-    return scene.read("/v1/salvage")["lost"]
+def lost(injector):
+    return injector.read("/v1/salvage")["lost"]
 
 
-def take_away(scene, kinds, shards, remove, noticed):
+def take_away(injector, kinds, shards, remove, noticed):
     """Removes every copy of those blobs while the nodes are stopped, and returns the files.
 
     A bookie replays its journal when it starts, which brings back the small blobs of the last seconds. If one is the
-    merge of all the others, nothing is lost. So if some came back and epochs go on, this strikes again.
+    merge of all the others, nothing is lost. So if some came back and epochs go on, this removes them again.
     """
-    removed, readers = [], scene.workload.readers
+    removed, readers = [], injector.workload.readers
     for _ in range(MAX_REMOVALS):
-        with all_stopped(scene):
-            files = blobs(scene, kinds, shards)
+        with all_stopped(injector):
+            files = blobs(injector, kinds, shards)
             for file in files:
                 remove(file)
         removed += files
         # One epoch may have been published that no client has seen yet.
         later = readers.newest + 3
-        scene.expect("every bookie is up", lambda: all(node.ports_of("bookie") for node in scene.cluster.nodes))
+        injector.expect("every bookie is up", lambda: all(node.ports_of("bookie") for node in injector.cluster.nodes))
         if not (back := sorted({file.name for file in files if file.exists()})):
             break
-        scene.expect("the loss is noticed, or epochs go on", lambda later=later: noticed() or readers.newest >= later)
+        injector.expect(
+            "the loss is noticed, or epochs go on", lambda later=later: noticed() or readers.newest >= later
+        )
         if noticed():
             break
-        scene.say(f"nothing was lost: the journals brought back {back}")
+        injector.log(f"nothing was lost: the journals brought back {back}")
     return removed
 
 
 @contextlib.contextmanager
-def all_stopped(scene):
+def all_stopped(injector):
     """In good order, and without the copies that nodes have fetched."""
-    nodes = scene.cluster.nodes
+    nodes = injector.cluster.nodes
     for node in nodes:
         node.signal(signal.SIGTERM, "supervisor")
-    scene.expect("all nodes stop", lambda: all(node.is_gone() for node in nodes))
+    injector.expect("all nodes stop", lambda: all(node.is_gone() for node in nodes))
     outages.kill_together(nodes)
     for node in nodes:
         shutil.rmtree(node.folder / "segments", ignore_errors=True)
@@ -111,15 +117,17 @@ def all_stopped(scene):
         node.start()
 
 
-def blobs(scene, kinds, shards):
+def blobs(injector, kinds, shards):
     """Every copy of those blobs, in the order of their names."""
-    files = [file for node in scene.cluster.nodes for file in node.folder.glob("bookie/blobs/*") if file.name.isdigit()]
+    files = [
+        file for node in injector.cluster.nodes for file in node.folder.glob("bookie/blobs/*") if file.name.isdigit()
+    ]
     names = set()
     for file in files:
         kind, first_key = describe(file.read_bytes())
-        if kind in kinds and (first_key is None or first_key * scene.cluster.shards >> 63 in shards):
+        if kind in kinds and (first_key is None or first_key * injector.cluster.shards >> 63 in shards):
             names.add(file.name)
-    scene.record.probe("checker", names, f"there are blobs of {kinds}")
+    injector.record.probe("checker", names, f"there are blobs of {kinds}")
     return sorted((file for file in files if file.name in names), key=lambda file: file.name)
 
 

@@ -5,53 +5,53 @@ import time
 from .outages import CUTS, kill_node, pause_node
 
 
-def lose_founder(scene):
+def lose_founder(injector):
     """As soon as all nodes serve, with no wait for the full margin."""
-    _lose(scene, scene.any_holder())
+    _lose(injector, injector.any_leader_or_node())
 
 
-def grow_from_three(scene):
+def grow_from_three(injector):
     """The three were the only voters. One is lost once the others serve, while those get their votes."""
-    cluster = scene.cluster
+    cluster = injector.cluster
     founders = list(cluster.nodes)
-    _add(scene, cluster.size - len(founders))
-    _lose(scene, scene.rng.choice([scene.holder("zookeeper-leader"), *founders]))
+    _add(injector, cluster.size - len(founders))
+    _lose(injector, injector.rng.choice([injector.node_with("zookeeper-leader"), *founders]))
 
 
-def add_and_lose(scene):
+def add_and_lose(injector):
     """Any node is lost while shards move to a new one. That then goes for good, undrained."""
-    cluster = scene.cluster
-    (added,) = _add(scene, 1)
-    _lose(scene, scene.rng.choice([added, scene.any_holder(), scene.any_holder()]))
-    scene.recover()
-    scene.expect_copies()
-    scene.workload.remove_node(added.url)
+    cluster = injector.cluster
+    (added,) = _add(injector, 1)
+    _lose(injector, injector.rng.choice([added, injector.any_leader_or_node(), injector.any_leader_or_node()]))
+    injector.recover()
+    injector.expect_copies()
+    injector.workload.remove_node(added.url)
     cluster.remove(added)
-    with scene.fault([added], what="removed"):
-        scene.expect_copies()
+    with injector.fault([added], what="removed"):
+        injector.expect_copies()
 
 
-def lose_voter_while_one_joins(scene):
+def lose_voter_while_one_joins(injector):
     """The second is lost at about the time when the vote of the first is given to a spare node."""
-    scene.expect_copies()
-    first = scene.holder("voter")
-    with kill_node(scene, first, None), scene.fault([first]):
-        time.sleep(scene.rng.uniform(30, 42))
-        voters = scene.expect("there are voters", scene.cluster.voters)
-        second = scene.rng.choice([scene.holder("zookeeper-leader"), *(v for v in voters if v is not first)])
-        _lose(scene, second, first)
+    injector.expect_copies()
+    first = injector.node_with("voter")
+    with kill_node(injector, first, None), injector.fault([first]):
+        time.sleep(injector.rng.uniform(30, 42))
+        voters = injector.expect("there are voters", injector.cluster.voters)
+        second = injector.rng.choice([injector.node_with("zookeeper-leader"), *(v for v in voters if v is not first)])
+        _lose(injector, second, first)
 
 
-def _add(scene, count):
-    added = [scene.cluster.add() for _ in range(count)]
-    with scene.fault(added, what="added"):
-        scene.expect("the new nodes are ready", scene.cluster.ready)
+def _add(injector, count):
+    added = [injector.cluster.add() for _ in range(count)]
+    with injector.fault(added, what="added"):
+        injector.expect("the new nodes are ready", injector.cluster.ready)
     for node in added:
-        scene.workload.add_node(node.url)
+        injector.workload.add_node(node.url)
     return added
 
 
-def _lose(scene, node, *already_lost):
-    harm = scene.rng.choice([kill_node, pause_node, *(CUTS if scene.cluster.network.can_cut else [])])
-    with harm(scene, node, None), scene.fault([node, *already_lost], what=harm.__name__):
-        scene.outlast(node, *already_lost)
+def _lose(injector, node, *already_lost):
+    failure = injector.rng.choice([kill_node, pause_node, *(CUTS if injector.cluster.network.can_cut else [])])
+    with failure(injector, node, None), injector.fault([node, *already_lost], what=failure.__name__):
+        injector.await_progress_without(node, *already_lost)

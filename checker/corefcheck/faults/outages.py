@@ -1,31 +1,31 @@
-"""Roles and nodes that are killed, paused or cut off. No disk is harmed."""
+"""Roles and nodes that are killed, paused or cut off. No disk is damaged."""
 
 import contextlib
 import signal
 import time
 
 from ..clients.api import status_of
-from .moments import MOMENTS, await_moment
+from .timing import MOMENTS, await_moment
 
 PROCESS_OF = {"zookeeper-leader": "voter", "node": None}
 
 
 @contextlib.contextmanager
-def kill_role(scene, node, role):
+def kill_role(injector, node, role):
     """The node's supervisor starts a role again; the supervisor itself is for an operator to start."""
     process = PROCESS_OF.get(role, role)
-    scene.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGKILL, process))
+    injector.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGKILL, process))
     yield
     if role == "supervisor":
-        scene.expect("the children die with their supervisor", node.is_gone)
+        injector.expect("the children die with their supervisor", node.is_gone)
         node.kill()
         node.start()
 
 
 @contextlib.contextmanager
-def pause_role(scene, node, role):
+def pause_role(injector, node, role):
     process = PROCESS_OF.get(role, role)
-    scene.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGSTOP, process))
+    injector.expect(f"{node.name} runs its {role}", lambda: node.signal(signal.SIGSTOP, process))
     try:
         yield
     finally:
@@ -33,16 +33,16 @@ def pause_role(scene, node, role):
 
 
 @contextlib.contextmanager
-def block_role(scene, node, role):
+def block_role(injector, node, role):
     """The role's own ports hear nothing from other nodes, while the rest of its node is well."""
     process = PROCESS_OF.get(role, role)
-    ports = scene.expect(f"the {role} listens", lambda: node.ports_of(process))
-    with scene.cluster.network.dropping((scene.cluster.others(node), [node], ports)):
+    ports = injector.expect(f"the {role} listens", lambda: node.ports_of(process))
+    with injector.cluster.network.dropping((injector.cluster.others(node), [node], ports)):
         yield
 
 
 @contextlib.contextmanager
-def kill_node(_scene, node, _role):
+def kill_node(_injector, node, _role):
     node.kill()
     try:
         yield
@@ -51,139 +51,144 @@ def kill_node(_scene, node, _role):
 
 
 @contextlib.contextmanager
-def stop_node(scene, node, _role):
+def stop_node(injector, node, _role):
     node.signal(signal.SIGTERM, "supervisor")
     yield
-    scene.expect("a node stops on SIGTERM, and leaves no process", node.is_gone)
+    injector.expect("a node stops on SIGTERM, and leaves no process", node.is_gone)
     node.start()
 
 
-def pause_node(scene, node, _role):
-    return pause_role(scene, node, "node")
+def pause_node(injector, node, _role):
+    return pause_role(injector, node, "node")
 
 
-def cut_node(scene, node, _role):
-    others = scene.cluster.others(node)
-    return scene.cluster.network.dropping(([node], others), (others, [node]))
+def cut_node(injector, node, _role):
+    others = injector.cluster.others(node)
+    return injector.cluster.network.dropping(([node], others), (others, [node]))
 
 
-def deafen_node(scene, node, _role):
-    return scene.cluster.network.dropping((scene.cluster.others(node), [node]))
+def drop_inbound(injector, node, _role):
+    return injector.cluster.network.dropping((injector.cluster.others(node), [node]))
 
 
-def mute_node(scene, node, _role):
-    return scene.cluster.network.dropping(([node], scene.cluster.others(node)))
+def drop_outbound(injector, node, _role):
+    return injector.cluster.network.dropping(([node], injector.cluster.others(node)))
 
 
-CUTS = (cut_node, deafen_node, mute_node)
+CUTS = (cut_node, drop_inbound, drop_outbound)
 
 
-def outage(scene, harm, role, moment=None):
-    """One harm to one holder of the role. Mostly it ends only after the cluster has moved on."""
-    node = scene.holder(role)
-    leading = scene.leading_roles(node)
-    length = scene.rng.choices(["brief", "usual", "long"], [0 if moment else 15, 70, 15])[0]
+def outage(injector, failure, role, moment=None):
+    """One failure to one node with the role. Mostly it ends only after the cluster has moved on."""
+    node = injector.node_with(role)
+    leading = injector.leading_roles(node)
+    length = injector.rng.choices(["brief", "usual", "long"], [0 if moment else 15, 70, 15])[0]
     brief = length == "brief"
     # A usual one outlasts the node's ZooKeeper sessions, however fast the others move on. A long one ends at about
     # the time when the node is given up for lost, or after.
-    seconds = scene.rng.uniform(*{"brief": (0.5, 6), "usual": (10, 12), "long": (30, 45)}[length])
-    notes = {"roles": leading, "moment": await_moment(scene, moment or scene.rng.choice(["any", *MOMENTS]))}
-    if harm in CUTS:
+    seconds = injector.rng.uniform(*{"brief": (0.5, 6), "usual": (10, 12), "long": (30, 45)}[length])
+    notes = {"roles": leading, "moment": await_moment(injector, moment or injector.rng.choice(["any", *MOMENTS]))}
+    if failure in CUTS:
         notes.update(minority=[node], under_three=[node])
-    if harm in (kill_node, stop_node, pause_node, *CUTS):
+    if failure in (kill_node, stop_node, pause_node, *CUTS):
         notes.update(one_node_lost=not brief)
-    with harm(scene, node, role), scene.fault([node], **notes):
+    with failure(injector, node, role), injector.fault([node], **notes):
         time.sleep(seconds)
         if not brief:
-            scene.outlast(node)
+            injector.await_progress_without(node)
 
 
-def two_at_once(scene):
-    harms = [kill_node, pause_node, kill_role, pause_role, *(CUTS if scene.cluster.network.can_cut else [])]
-    roles = [scene.rng.choice(["distributor", "zookeeper-leader"]), scene.rng.choice(["bookie", "server", "executor"])]
-    first = scene.holder(roles[0])
-    second = scene.rng.choice(scene.cluster.others(first))
-    chosen = scene.rng.choices(harms, k=2)
-    what = [f"{harm.__name__} {role}" for harm, role in zip(chosen, roles)]
-    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
-    with chosen[0](scene, first, roles[0]), chosen[1](scene, second, roles[1]):
-        with scene.fault([first, second], moment=moment, what=what):
-            scene.outlast(first, second)
+def two_at_once(injector):
+    failures = [kill_node, pause_node, kill_role, pause_role, *(CUTS if injector.cluster.network.can_cut else [])]
+    roles = [
+        injector.rng.choice(["distributor", "zookeeper-leader"]),
+        injector.rng.choice(["bookie", "server", "executor"]),
+    ]
+    first = injector.node_with(roles[0])
+    second = injector.rng.choice(injector.cluster.others(first))
+    chosen = injector.rng.choices(failures, k=2)
+    what = [f"{failure.__name__} {role}" for failure, role in zip(chosen, roles)]
+    moment = await_moment(injector, injector.rng.choice(list(MOMENTS)))
+    with chosen[0](injector, first, roles[0]), chosen[1](injector, second, roles[1]):
+        with injector.fault([first, second], moment=moment, what=what):
+            injector.await_progress_without(first, second)
 
 
-def split(scene):
+def split(injector):
     """The distributor and ZooKeeper's leader end up on a side of two, which still hear each other."""
-    leaders = [scene.holder("distributor"), scene.holder("zookeeper-leader"), *scene.any_nodes(2)]
+    leaders = [injector.node_with("distributor"), injector.node_with("zookeeper-leader"), *injector.any_nodes(2)]
     minority = list(dict.fromkeys(leaders))[:2]
-    majority = scene.cluster.others(*minority)
-    with scene.cluster.network.dropping((minority, majority), (majority, minority)):
-        with scene.fault(minority, minority=minority, under_three=minority):
-            scene.outlast(*minority)
+    majority = injector.cluster.others(*minority)
+    with injector.cluster.network.dropping((minority, majority), (majority, minority)):
+        with injector.fault(minority, minority=minority, under_three=minority):
+            injector.await_progress_without(*minority)
 
 
-def broken_link(scene):
+def broken_link(injector):
     """The distributor's node and one other do not hear each other. Both hear all the rest."""
-    first = scene.holder("distributor")
-    second = scene.rng.choice(scene.cluster.others(first))
-    with scene.cluster.network.dropping(([first], [second]), ([second], [first])), scene.fault([first, second]):
-        scene.outlast(first, second)
+    first = injector.node_with("distributor")
+    second = injector.rng.choice(injector.cluster.others(first))
+    with injector.cluster.network.dropping(([first], [second]), ([second], [first])), injector.fault([first, second]):
+        injector.await_progress_without(first, second)
 
 
-def restart_while_cut_off(scene):
+def restart_while_cut_off(injector):
     """The node has only its disk to go by, and the epoch on that grows old."""
-    node = scene.any_holder()
-    with cut_node(scene, node, None), scene.fault([node], minority=[node], under_three=[node]):
+    node = injector.any_leader_or_node()
+    with cut_node(injector, node, None), injector.fault([node], minority=[node], under_three=[node]):
         node.kill()
         node.start()
-        scene.outlast(node)
-        scene.expect("it listens", lambda: status_of(node.url, "/healthz") == 200)
-        scene.outlast(node)
+        injector.await_progress_without(node)
+        injector.expect("it listens", lambda: status_of(node.url, "/healthz") == 200)
+        injector.await_progress_without(node)
 
 
-def crash_loop(scene):
+def crash_loop(injector):
     """Each kill falls on another step of the node's start, or of its catching up."""
-    node = scene.any_holder()
-    with scene.fault([node]):
+    node = injector.any_leader_or_node()
+    with injector.fault([node]):
         for _ in range(4):
             node.kill()
             node.start()
-            time.sleep(scene.rng.uniform(1, 10))
+            time.sleep(injector.rng.uniform(1, 10))
 
 
-def kill_successors(scene):
+def kill_successors(injector):
     """Three distributors in a row, each as soon as it is elected."""
     killed = []
-    with scene.fault(scene.cluster.nodes):
+    with injector.fault(injector.cluster.nodes):
         for _ in range(3):
-            node = scene.expect("another is elected", lambda: (n := scene.cluster.distributor()) not in killed and n)
-            time.sleep(scene.rng.uniform(0, 4))
+            node = injector.expect(
+                "another is elected", lambda: (n := injector.cluster.distributor()) not in killed and n
+            )
+            time.sleep(injector.rng.uniform(0, 4))
             node.signal(signal.SIGKILL, "distributor")
             killed.append(node)
 
 
-def only_two_left(scene):
-    dead = scene.any_nodes(len(scene.cluster.nodes) - 2)
+def only_two_left(injector):
+    dead = injector.any_nodes(len(injector.cluster.nodes) - 2)
     kill_together(dead)
-    with scene.fault(scene.cluster.nodes, under_three=scene.cluster.others(*dead)):
+    with injector.fault(injector.cluster.nodes, under_three=injector.cluster.others(*dead)):
         time.sleep(8)
     for node in dead:
         node.start()
 
 
-def only_two_bookies(scene):
+def only_two_bookies(injector):
     """ZooKeeper is well, so only the count of copies can refuse a write."""
     with contextlib.ExitStack() as paused:
-        for node in scene.any_nodes(len(scene.cluster.nodes) - 2):
-            paused.enter_context(pause_role(scene, node, "bookie"))
-        with scene.fault(scene.cluster.nodes, under_three=scene.cluster.nodes):
+        for node in injector.any_nodes(len(injector.cluster.nodes) - 2):
+            paused.enter_context(pause_role(injector, node, "bookie"))
+        with injector.fault(injector.cluster.nodes, under_three=injector.cluster.nodes):
             time.sleep(10)
 
 
-def kill_all(scene):
-    nodes = scene.cluster.nodes
-    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
+def kill_all(injector):
+    nodes = injector.cluster.nodes
+    moment = await_moment(injector, injector.rng.choice(list(MOMENTS)))
     kill_together(nodes)
-    with scene.fault(nodes, moment=moment):
+    with injector.fault(nodes, moment=moment):
         time.sleep(1)
     for node in nodes:
         node.start()

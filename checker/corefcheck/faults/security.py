@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..clients.api import status_of
-from .strangers import APPROACHES, reply_to, spark_approaches
+from .unauthenticated import ATTEMPTS, reply_to, spark_attempts
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
@@ -17,32 +17,32 @@ READS += ["snapshots/0/conflicts", "snapshots/0/superseded"]
 NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
 
 
-def strangers(scene):
-    """Approaches every port of every node in every protocol. The cluster must also survive that."""
-    cluster, record = scene.cluster, scene.record
+def unauthenticated_peers(injector):
+    """Tries every port of every node in every protocol. The cluster must also survive that."""
+    cluster, record = injector.cluster, injector.record
     jars = sorted(Path(cluster.coref[0]).parent.glob("cli/target/jars/coref-*.jar"))
-    private = [cluster.secret, cluster.token, scene.workload.prefix]
+    private = [cluster.secret, cluster.token, injector.workload.prefix]
 
-    def approach_all(node, protocol, port, role):
+    def attempt_all(node, protocol, port, role):
         where = f"{protocol} port {port} ({role} of {node.name})"
         record.probe("security", protocol == "tcp", f"{where} is one that this check can speak to")
-        for approach in [*APPROACHES, *spark_approaches([cluster.folder / "secret", node.folder / "node.json", *jars])]:
-            if not (port == node.port and approach.name.startswith("HTTP")):
-                reply = reply_to(approach, node.host, port)
-                served = approach.served(reply) or _shows_secret(reply.decode(errors="replace"), private)
-                record.probe("security", not served, f"{where} refuses {approach.name}: {reply[:200]}")
+        for attempt in [*ATTEMPTS, *spark_attempts([cluster.folder / "secret", node.folder / "node.json", *jars])]:
+            if not (port == node.port and attempt.name.startswith("HTTP")):
+                reply = reply_to(attempt, node.host, port)
+                served = attempt.served(reply) or _shows_secret(reply.decode(errors="replace"), private)
+                record.probe("security", not served, f"{where} refuses {attempt.name}: {reply[:200]}")
 
-    sockets = [(node, *socket) for node in scene.cluster.nodes for socket in node.listening()]
+    sockets = [(node, *socket) for node in injector.cluster.nodes for socket in node.listening()]
     record.probe(
-        "checker", len(sockets) >= 3 * len(scene.cluster.nodes), f"the nodes' ports are found ({len(sockets)})"
+        "checker", len(sockets) >= 3 * len(injector.cluster.nodes), f"the nodes' ports are found ({len(sockets)})"
     )
-    with scene.fault([]), ThreadPoolExecutor(len(sockets)) as pool:
-        list(pool.map(lambda socket: approach_all(*socket), sockets))
-        _tokens(scene)
+    with injector.fault([]), ThreadPoolExecutor(len(sockets)) as pool:
+        list(pool.map(lambda socket: attempt_all(*socket), sockets))
+        _tokens(injector)
 
 
-def _tokens(scene):
-    cluster, url = scene.cluster, scene.holder("node").url
+def _tokens(injector):
+    cluster, url = injector.cluster, injector.node_with("node").url
     read, write = _lesser_tokens(cluster)
     cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
@@ -51,7 +51,7 @@ def _tokens(scene):
     cases += [(path, None, write, 403) for path in ("salvage/list", "snapshots/0/superseded")]
     for path, data, token, wanted in cases:
         status = status_of(url, f"/v1/{path}", token, data, timeout=60)
-        scene.record.probe(
+        injector.record.probe(
             "security", status == wanted, f"/v1/{path} gives {wanted} to a token without the right ({status})"
         )
 
@@ -66,21 +66,21 @@ def secrets_on_command_lines(cluster, record):
 
 
 def search_logs(cluster, record):
-    """For secrets, and for harm that no client saw. Once the cluster has stopped, and its logs are saved."""
+    """For secrets, and for failures that no client saw. Once the cluster has stopped, and its logs are saved."""
     known = [cluster.secret, cluster.token, *_lesser_tokens(cluster)]
     logs = [path for path in (cluster.folder / "logs").rglob("*") if path.is_file()]
     texts = ((path, path.read_text(errors="replace")) for path in logs)
-    leaks, starved, outvoted = [], [], []
+    leaks, out_of_memory, diverged = [], [], []
     for path, text in texts:
         if _shows_secret(text, known):
             leaks.append(str(path))
         if "OutOfMemoryError" in text:
-            starved.append(str(path))
+            out_of_memory.append(str(path))
         if "tree differs" in text:
-            outvoted.append(str(path))
+            diverged.append(str(path))
     record.probe("security", not leaks, f"none of {len(logs)} logs has a secret {leaks}")
-    record.probe("overload", not starved, f"no process ran out of memory {starved}")
-    record.probe("voters", not outvoted, f"no voter found that its tree differed {outvoted}")
+    record.probe("overload", not out_of_memory, f"no process ran out of memory {out_of_memory}")
+    record.probe("voters", not diverged, f"no voter found that its tree differed {diverged}")
 
 
 def _shows_secret(text, known):

@@ -1,71 +1,71 @@
-"""Spark's masters, workers, executors and driver. `outages.py` strikes each alone; these need several."""
+"""Spark's masters, workers, executors and driver. `outages.py` fails each alone; these need several."""
 
 import contextlib
 import signal
 import time
 
-from .moments import MOMENTS, await_moment
 from .outages import kill_role, pause_role
+from .timing import MOMENTS, await_moment
 
 LONG_PAUSE = 38
 """Seconds. A pause of all masters for this long once left the next one in recovery for good."""
 
 
-def master_and_distributor(scene, harm):
+def master_and_distributor(injector, failure):
     """Epochs need no master until the next driver asks for executors, so only this shows that another takes over."""
-    master, distributor = scene.holder("master"), scene.holder("distributor")
-    moment = await_moment(scene, scene.rng.choice(list(MOMENTS)))
-    with harm(scene, master, "master"), scene.fault([master, distributor], moment=moment):
-        time.sleep(scene.rng.uniform(0, 3))
+    master, distributor = injector.node_with("master"), injector.node_with("distributor")
+    moment = await_moment(injector, injector.rng.choice(list(MOMENTS)))
+    with failure(injector, master, "master"), injector.fault([master, distributor], moment=moment):
+        time.sleep(injector.rng.uniform(0, 3))
         distributor.signal(signal.SIGKILL, "distributor")
-        scene.outlast(master, distributor)
+        injector.await_progress_without(master, distributor)
 
 
-def kill_every(scene, role):
-    scene.holder("master")
-    moment = await_moment(scene, "mid-round")
-    killed = [node for node in scene.cluster.nodes if node.signal(signal.SIGKILL, role)]
-    scene.record.probe("checker", killed, f"some node runs a {role}")
-    with scene.fault([], moment=moment, what=f"{len(killed)} killed"):
-        scene.outlast()
+def kill_every(injector, role):
+    injector.node_with("master")
+    moment = await_moment(injector, "mid-round")
+    killed = [node for node in injector.cluster.nodes if node.signal(signal.SIGKILL, role)]
+    injector.record.probe("checker", killed, f"some node runs a {role}")
+    with injector.fault([], moment=moment, what=f"{len(killed)} killed"):
+        injector.await_progress_without()
 
 
-def pause_every_master(scene, seconds=(15, 30)):
+def pause_every_master(injector, seconds=(15, 30)):
     """An executor dies meanwhile, and nobody can replace it until they wake."""
-    scene.holder("master")
-    masters = [node for node in scene.cluster.nodes if "master" in node.roles()]
-    with contextlib.ExitStack() as harms:
-        harms.enter_context(kill_role(scene, scene.holder("node"), "executor"))
+    injector.node_with("master")
+    masters = [node for node in injector.cluster.nodes if "master" in node.roles()]
+    with contextlib.ExitStack() as failures:
+        failures.enter_context(kill_role(injector, injector.node_with("node"), "executor"))
         for node in masters:
-            harms.enter_context(pause_role(scene, node, "master"))
-        with scene.fault([]):
-            time.sleep(scene.rng.uniform(*seconds))
+            failures.enter_context(pause_role(injector, node, "master"))
+        with injector.fault([]):
+            time.sleep(injector.rng.uniform(*seconds))
 
 
-def pause_every_master_and_kill_distributor(scene):
+def pause_every_master_and_kill_distributor(injector):
     """The masters wake with lost sessions, and with an application whose driver is gone."""
-    scene.holder("master")
-    distributor = scene.holder("distributor")
-    with contextlib.ExitStack() as harms:
-        for node in [node for node in scene.cluster.nodes if "master" in node.roles()]:
-            harms.enter_context(pause_role(scene, node, "master"))
-        with scene.fault([]):
-            before = scene.rng.uniform(0, 30)
+    injector.node_with("master")
+    distributor = injector.node_with("distributor")
+    with contextlib.ExitStack() as failures:
+        for node in [node for node in injector.cluster.nodes if "master" in node.roles()]:
+            failures.enter_context(pause_role(injector, node, "master"))
+        with injector.fault([]):
+            before = injector.rng.uniform(0, 30)
             time.sleep(before)
             distributor.signal(signal.SIGKILL, "distributor")
             time.sleep(LONG_PAUSE - before)
 
 
-def paused_driver(scene):
+def paused_driver(injector):
     """Its executors must end while it is still paused, or they would hold the cores for good."""
-    driver = scene.holder("distributor")
-    scene.expect("every node has an executor", lambda: all(_executors(scene).values()))
-    before = set(_executors(scene).values())
-    moment = await_moment(scene, "mid-round")
-    with pause_role(scene, driver, "distributor"), scene.fault([driver], moment=moment, roles=["distributor"]):
-        scene.expect("a paused driver loses its executors", lambda: not before & set(_executors(scene).values()))
-        scene.outlast(driver)
+    driver = injector.node_with("distributor")
+    injector.expect("every node has an executor", lambda: all(_executors(injector).values()))
+    before = set(_executors(injector).values())
+    moment = await_moment(injector, "mid-round")
+    with pause_role(injector, driver, "distributor"), injector.fault([driver], moment=moment, roles=["distributor"]):
+        injector.expect("a paused driver loses its executors", lambda: not before & set(_executors(injector).values()))
+        injector.await_progress_without(driver)
 
 
-def _executors(scene):
-    return {node: node.roles().get("executor") for node in scene.cluster.nodes}
+def _executors(injector):
+    return {node: node.roles().get("executor") for node in injector.cluster.nodes}

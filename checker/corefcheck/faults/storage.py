@@ -5,92 +5,92 @@ import shutil
 import signal
 import time
 
-from ..lab.sandbox import sh
-from .moments import MOMENTS, await_moment
+from ..testbed.sandbox import sh
+from .timing import MOMENTS, await_moment
 
 RESERVE_MB = 512
 """With less free, gateways take no mentions."""
 
 
-def empty_disk(scene, count=1):
+def empty_disk(injector, count=1):
     """Two at once leave one copy of three, and so show that there were three."""
-    scene.expect_copies()
-    first = scene.any_holder()
-    _empty(scene, [first, *scene.rng.sample(scene.cluster.others(first), count - 1)])
+    injector.expect_copies()
+    first = injector.any_leader_or_node()
+    _empty(injector, [first, *injector.rng.sample(injector.cluster.others(first), count - 1)])
 
 
-def _empty(scene, victims):
+def _empty(injector, victims):
     for node in victims:
         node.signal(signal.SIGKILL)
-    with scene.fault(victims):
+    with injector.fault(victims):
         for node in victims:
             node.kill()
             node.wipe()
-        time.sleep(scene.rng.uniform(0, 5))
+        time.sleep(injector.rng.uniform(0, 5))
     for node in victims:
         node.start()
 
 
-def old_disk(scene):
-    scene.expect_copies()
-    node = scene.any_holder()
-    copy = copy_disk(scene, node)
-    scene.expect_progress(scene.cluster.nodes, epochs=4)
+def old_disk(injector):
+    injector.expect_copies()
+    node = injector.any_leader_or_node()
+    copy = copy_disk(injector, node)
+    injector.expect_progress(injector.cluster.nodes, epochs=4)
     node.kill()
-    with scene.fault([node]):
+    with injector.fault([node]):
         restore_disk(node, copy)
     node.start()
 
 
-def forgetful_voter(scene, empty):
+def stale_voter(injector, empty):
     """Two voters fall behind. A third forgets what they missed, and joins them: a majority that must not serve."""
-    cluster = scene.cluster
-    scene.expect_copies()
-    forgetful, *behind = scene.rng.sample(scene.expect("there are voters", cluster.voters), 3)
-    copy = None if empty else copy_disk(scene, forgetful)
-    ahead = cluster.others(forgetful, *behind)
+    cluster = injector.cluster
+    injector.expect_copies()
+    stale, *behind = injector.rng.sample(injector.expect("there are voters", cluster.voters), 3)
+    copy = None if empty else copy_disk(injector, stale)
+    ahead = cluster.others(stale, *behind)
     with cluster.network.dropping((behind, ahead), (ahead, behind)):
-        with cluster.network.dropping((behind, [forgetful]), ([forgetful], behind)):
-            scene.outlast(*behind)
-            forgetful.kill()
-        restore_disk(forgetful, copy)
-        with cluster.network.dropping((ahead, [forgetful]), ([forgetful], ahead)), scene.fault(cluster.nodes):
-            forgetful.start()
+        with cluster.network.dropping((behind, [stale]), ([stale], behind)):
+            injector.await_progress_without(*behind)
+            stale.kill()
+        restore_disk(stale, copy)
+        with cluster.network.dropping((ahead, [stale]), ([stale], ahead)), injector.fault(cluster.nodes):
+            stale.start()
             time.sleep(25)
 
 
-def corrupt_segments(scene, while_running):
+def corrupt_segments(injector, while_running):
     """Every segment that a node has, be it its bookie's or one that it fetched."""
-    scene.expect_copies()
-    node = scene.holder("node")
+    injector.expect_copies()
+    node = injector.node_with("node")
     if not while_running:
         node.kill()
-    with scene.fault([node]):
+    with injector.fault([node]):
         files = sorted([*node.folder.glob("segments/*.segment"), *node.folder.glob("bookie/blobs/*")])
-        scene.record.probe("checker", files, "there are segments to corrupt")
+        injector.record.probe("checker", files, "there are segments to corrupt")
         for file in files:
-            _corrupt(scene.rng, file, may_truncate=not while_running)
+            _corrupt(injector.rng, file, may_truncate=not while_running)
         if while_running:
-            scene.outlast()
+            injector.await_progress_without()
     # Copies that nobody reads are promised to be checked only daily, and at a start.
     node.kill()
     node.start()
-    scene.recover()
-    scene.expect_copies()
+    injector.recover()
+    injector.expect_copies()
 
 
-def corrupt_files_of(scene, role):
+def corrupt_files_of(injector, role):
     """Half of the files of a bookie or a voter. The node must come back with its full margin."""
-    scene.expect_copies()
-    node = scene.holder(role)
+    injector.expect_copies()
+    node = injector.node_with(role)
     node.kill()
-    with scene.fault([node]):
+    with injector.fault([node]):
         for file in sorted((node.folder / role).rglob("*")):
-            if file.is_file() and scene.rng.random() < 0.5:
-                _corrupt(scene.rng, file, may_truncate=True)
+            if file.is_file() and injector.rng.random() < 0.5:
+                _corrupt(injector.rng, file, may_truncate=True)
     node.start()
-    scene.recover()
-    scene.expect_copies()
+    injector.recover()
+    injector.expect_copies()
 
 
 def _corrupt(rng, path, may_truncate):
@@ -105,71 +105,71 @@ def _corrupt(rng, path, may_truncate):
             file.write(bytes([content[position] ^ 1 << rng.randrange(8)]))
 
 
-def lose_all_segments(scene):
+def lose_all_segments(injector):
     """Nodes may answer from copies of segments that they fetched, which can hide that the ledgers have lost one."""
-    nodes = scene.cluster.nodes
+    nodes = injector.cluster.nodes
     for node in nodes:
         node.kill()
-    with scene.fault(nodes):
+    with injector.fault(nodes):
         for node in nodes:
             shutil.rmtree(node.folder / "segments", ignore_errors=True)
     for node in nodes:
         node.start()
 
 
-def three_gone_for_good(scene, roles):
+def three_gone_for_good(injector, roles):
     """One after another. New machines take their addresses only afterwards."""
-    cluster, gone = scene.cluster, []
-    scene.expect_copies()
+    cluster, gone = injector.cluster, []
+    injector.expect_copies()
     for role in roles:
-        node = scene.holder(role)
-        leading = scene.leading_roles(node)
+        node = injector.node_with(role)
+        leading = injector.leading_roles(node)
         node.kill()
         gone.append(node)
-        with scene.fault(gone, one_node_lost=True, roles=leading):
+        with injector.fault(gone, one_node_lost=True, roles=leading):
             node.wipe()
-            scene.outlast(*gone)
-            scene.expect_copies(cluster.others(*gone))
+            injector.await_progress_without(*gone)
+            injector.expect_copies(cluster.others(*gone))
     if "master" in roles:  # No first master is left, and the next driver needs one.
-        with scene.fault(gone, what="distributor killed"):
-            scene.holder("distributor").signal(signal.SIGKILL, "distributor")
-            scene.outlast(*gone)
+        with injector.fault(gone, what="distributor killed"):
+            injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
+            injector.await_progress_without(*gone)
     for node in gone:
         node.start()
 
 
-def gone_from_cramped_disks(scene):
+def gone_from_nearly_full_disks(injector):
     """Its copies may have to wait for room. Ingest and epochs may not, and the copies are made once there is room."""
-    scene.expect_copies()
-    node = scene.any_holder()
-    others = scene.cluster.others(node)
+    injector.expect_copies()
+    node = injector.any_leader_or_node()
+    others = injector.cluster.others(node)
     node.kill()
-    with scene.fault([node]):
+    with injector.fault([node]):
         node.wipe()
-        with cramped(scene, others, 100, 300):
+        with nearly_full(injector, others, 100, 300):
             time.sleep(45)
-            scene.outlast(node)
-        scene.expect_copies(others)
+            injector.await_progress_without(node)
+        injector.expect_copies(others)
     node.start()
 
 
 @contextlib.contextmanager
-def cramped(scene, nodes, least_mb, most_mb):
+def nearly_full(injector, nodes, min_mb, max_mb):
     """Each disk has only so much free beyond the reserve."""
     with contextlib.ExitStack() as filled:
         for node in nodes:
-            node.disk.fill_but((RESERVE_MB + scene.rng.randint(least_mb, most_mb)) << 20)
+            node.disk.fill_but((RESERVE_MB + injector.rng.randint(min_mb, max_mb)) << 20)
             filled.callback(node.disk.unfill)
         yield
 
 
-def power_loss(scene, count=None, moment=None):
-    nodes = scene.any_nodes(count or len(scene.cluster.nodes))
-    moment = await_moment(scene, moment or scene.rng.choice(list(MOMENTS)))
+def power_loss(injector, count=None, moment=None):
+    nodes = injector.any_nodes(count or len(injector.cluster.nodes))
+    moment = await_moment(injector, moment or injector.rng.choice(list(MOMENTS)))
     # Stopped first: a process that sees its disk fail is another fault.
     for node in nodes:
         node.signal(signal.SIGSTOP)
-    with scene.fault(nodes, moment=moment):
+    with injector.fault(nodes, moment=moment):
         cycle_power(nodes)
 
 
@@ -185,75 +185,75 @@ def cycle_power(nodes):
         node.start()
 
 
-def power_loss_while_recovering(scene):
-    power_loss(scene, moment="any")
-    time.sleep(scene.rng.uniform(5, 25))
-    power_loss(scene, moment="any")
+def power_loss_while_recovering(injector):
+    power_loss(injector, moment="any")
+    time.sleep(injector.rng.uniform(5, 25))
+    power_loss(injector, moment="any")
 
 
-def power_loss_while_refilling(scene):
+def power_loss_while_refilling(injector):
     """A node that is half refilled must not pass for whole: two others lose their disks once it says that it is."""
-    scene.expect_copies()
-    node = scene.any_holder()
+    injector.expect_copies()
+    node = injector.any_leader_or_node()
     node.kill()
-    with scene.fault([node]):
+    with injector.fault([node]):
         node.wipe()
         node.start()
-        scene.expect("its bookie is up", lambda: node.ports_of("bookie"))
-        time.sleep(scene.rng.uniform(0, 4))
+        injector.expect("its bookie is up", lambda: node.ports_of("bookie"))
+        time.sleep(injector.rng.uniform(0, 4))
         node.signal(signal.SIGSTOP)
         node.disk.cut_power()
         node.kill()
         node.disk.power_on()
     node.start()
-    scene.recover()
-    scene.expect_copies()
-    _empty(scene, scene.rng.sample(scene.cluster.others(node), 2))
+    injector.recover()
+    injector.expect_copies()
+    _empty(injector, injector.rng.sample(injector.cluster.others(node), 2))
 
 
-def all_disks_full(scene):
+def all_disks_full(injector):
     with contextlib.ExitStack() as full:
-        for node in scene.cluster.nodes:
+        for node in injector.cluster.nodes:
             full.callback(node.disk.unfill)
-            full.enter_context(scene.again_and_again(node.disk.fill, pause=0.2))
-        with scene.fault(scene.cluster.nodes):
-            time.sleep(scene.rng.uniform(10, 30))
+            full.enter_context(injector.repeating(node.disk.fill, pause=0.2))
+        with injector.fault(injector.cluster.nodes):
+            time.sleep(injector.rng.uniform(10, 30))
 
 
-def full_disk_then_power_loss(scene):
+def full_disk_then_power_loss(injector):
     """What a full disk did to a node's files shows only when they are read again."""
-    full_disk(scene, scene.holder(scene.rng.choice(["zookeeper-leader", "voter"])))
-    scene.recover()
-    scene.expect_copies()
-    power_loss(scene)
+    full_disk(injector, injector.node_with(injector.rng.choice(["zookeeper-leader", "voter"])))
+    injector.recover()
+    injector.expect_copies()
+    power_loss(injector)
 
 
-def full_disk(scene, node=None):
-    node = node or scene.any_holder()
+def full_disk(injector, node=None):
+    node = node or injector.any_leader_or_node()
     try:
-        with scene.again_and_again(node.disk.fill, pause=0.2), scene.fault([node]):
+        with injector.repeating(node.disk.fill, pause=0.2), injector.fault([node]):
             time.sleep(10)
-            scene.outlast(node)
+            injector.await_progress_without(node)
     finally:
         node.disk.unfill()
 
 
-def slow_disk(scene):
+def slow_disk(injector):
     """The disk stands still for two seconds at a time."""
-    node = scene.any_holder()
+    node = injector.any_leader_or_node()
 
     def stall():
         with node.disk.frozen():
             time.sleep(2)
 
-    with scene.again_and_again(stall, pause=0.1), scene.fault([node]):
+    with injector.repeating(stall, pause=0.1), injector.fault([node]):
         time.sleep(5)
-        scene.outlast(node)
+        injector.await_progress_without(node)
 
 
-def copy_disk(scene, node):
+def copy_disk(injector, node):
     """As a snapshot of the volume would be: of one moment, with the node running."""
-    copy = scene.cluster.folder / "disks" / f"copy-of-{node.name}"
+    copy = injector.cluster.folder / "disks" / f"copy-of-{node.name}"
     node.signal(signal.SIGSTOP)
     try:
         time.sleep(0.1)

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 
-class Approach(NamedTuple):
-    """What a stranger sends, a message at a time, and how a reply shows that it was served."""
+class Attempt(NamedTuple):
+    """What such a peer sends, a message at a time, and how a reply shows that it was served."""
 
     name: str
     messages: list
@@ -65,24 +65,24 @@ _BOOKIE_READ = _framed(struct.pack(">BBHqq", 2, 2, 0, 1, 0))
 _BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
 _SPARK_ASK = b"\0\0" + _utf(b"endpoint-verifier") + bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
 
-APPROACHES = [
-    Approach("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], _is_http_success),
+ATTEMPTS = [
+    Attempt("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], _is_http_success),
     *(
-        Approach(
+        Attempt(
             f"ZooKeeper's {word}",
             [word.encode()],
             lambda reply: re.search(rb"Zookeeper version|SessionTracker|dataDir=|Environment:|zk_", reply),
         )
         for word in ("srvr", "stat", "dump", "conf", "envi", "mntr")
     ),
-    Approach(
+    Attempt(
         "a ZooKeeper listing",
         [_ZOOKEEPER_SESSION, _ZOOKEEPER_LIST_ROOT],
         lambda reply: any(frame[:4] == struct.pack(">i", 7) and frame[12:16] == bytes(4) for frame in _frames(reply)),
     ),
-    Approach("a ZooKeeper vote", [_ELECTION], lambda reply: b"server." in reply),
-    Approach("a ZooKeeper follower", [_FOLLOWER_INFO], lambda reply: reply[:4] == struct.pack(">i", 17)),
-    Approach(
+    Attempt("a ZooKeeper vote", [_ELECTION], lambda reply: b"server." in reply),
+    Attempt("a ZooKeeper follower", [_FOLLOWER_INFO], lambda reply: reply[:4] == struct.pack(">i", 17)),
+    Attempt(
         "a BookKeeper read",
         [_BOOKIE_READ],
         lambda reply: any(
@@ -90,13 +90,13 @@ APPROACHES = [
             for frame in _frames(reply)
         ),
     ),
-    Approach("BookKeeper's disk figures", [_BOOKIE_INFO], lambda reply: bytes.fromhex("0803 1008 1801 1000") in reply),
-    Approach(
+    Attempt("BookKeeper's disk figures", [_BOOKIE_INFO], lambda reply: bytes.fromhex("0803 1008 1801 1000") in reply),
+    Attempt(
         "a Spark call",
         [_spark(3, struct.pack(">q", 1) + _framed(_SPARK_ASK))],
         lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not _for_want_of_the_secret(reply)),
     ),
-    Approach(
+    Attempt(
         "a Spark shuffle block",
         [b"".join(_spark(0, struct.pack(">qi", stream, 0)) for stream in range(20))],
         _has_spark_data,
@@ -107,24 +107,24 @@ SPARK_PAGES += ["GET /metrics/json/", "GET /metrics/master/json/", "POST /app/ki
 SPARK_PAGES += ["POST /workers/kill/?host=x", "POST /v1/submissions/create"]
 
 
-def spark_approaches(files):
+def spark_attempts(files):
     """Stock Spark looks a download up before it asks for the secret, so ask for these files, which exist."""
     names = ["0_0", "/jars/x", "/classes/coref/cli/Main.class"]
     for file in files:
         names += [f"/{folder}/{name}" for folder in ("jars", "files") for name in (file.name, f"{'../' * 12}{file}")]
     return [
-        Approach("a Spark download", [b"".join(_spark(6, _framed(n.encode())) for n in names)], _has_spark_data),
+        Attempt("a Spark download", [b"".join(_spark(6, _framed(n.encode())) for n in names)], _has_spark_data),
         *(
-            Approach(f"HTTP {page}", [f"{page} HTTP/1.0\r\nContent-Length: 0\r\n\r\n".encode()], _is_http_success)
+            Attempt(f"HTTP {page}", [f"{page} HTTP/1.0\r\nContent-Length: 0\r\n\r\n".encode()], _is_http_success)
             for page in SPARK_PAGES
         ),
     ]
 
 
-def reply_to(approach, host, port):
+def reply_to(attempt, host, port):
     reply = b""
     with contextlib.suppress(OSError), socket.create_connection((host, port), timeout=2) as connection:
-        for message in approach.messages:
+        for message in attempt.messages:
             connection.sendall(message)
             reply += connection.recv(65536)
         connection.settimeout(0.3)

@@ -1,4 +1,4 @@
-"""A small record in which every promise holds, with a name on each event so that tests can doctor it."""
+"""A small record in which every promise holds, with a name on each event so that tests can alter it."""
 
 import json
 
@@ -9,7 +9,7 @@ A = {"id": "a", "type": "person", "name": "Ana"}
 B = {"id": "b", "type": "person", "name": "Anna"}
 C = {"id": "c", "type": "company", "name": "Acme"}
 A_REVISED = {**A, "revision": 1, "name": "Ana Ruiz"}
-B_RIVAL = {**B, "name": "Hanna"}
+B_CONFLICTING = {**B, "name": "Hanna"}
 REFUSED = {"id": "r", "type": "person", "name": "Rui"}
 
 
@@ -17,7 +17,7 @@ def ndjson(*mentions):
     return "".join(json.dumps(mention) + "\n" for mention in mentions)
 
 
-class HonestRecord:
+class ValidRecord:
     """Epoch 1 holds a and b; epoch 2 also c; epoch 3 a revision of a, and a conflict over b.
 
     Each exchange takes half a second, and the next begins half a second later.
@@ -39,7 +39,7 @@ class HonestRecord:
         self.read("2 not published", "snapshot", 1, status=404, pinned=2)
         self.snapshot("latest 2", 2, mentions=3, entities=2)
         self.snapshot("pinned 1", 1, mentions=2, entities=1, pinned=1)
-        self.write("write changes", A_REVISED, B_RIVAL, A)
+        self.write("write changes", A_REVISED, B_CONFLICTING, A)
         self.mention("c in 2", 2, C, "e2")
         self.page("page 1", A, next="cursor")
         self.snapshot("latest 3", 3, mentions=3, entities=2, conflicts=1)
@@ -48,7 +48,7 @@ class HonestRecord:
         self.mention("a in 3", 3, A_REVISED, "e1")
         found = [{"id": "e1", "type": "person", "size": 2, "score": 100}]
         self.read("search", "search", 3, id="a", query={"name": "Ana", "type": "person"}, body={"entities": found})
-        conflict = {"id": "b", "revision": 0, "kept": Version.of(B), "rejected": Version.of(B_RIVAL)}
+        conflict = {"id": "b", "revision": 0, "kept": Version.of(B), "rejected": Version.of(B_CONFLICTING)}
         self.read("conflicts", "conflicts", 3, listing="conflicts", body={"conflicts": [conflict], "next": None})
         self.stream("assignments 3", "assignments", 3, "a\te1\nb\te1\nc\te2\n")
         self.stream("mentions 3", "mentions", 3, ndjson(A_REVISED, B, C))

@@ -16,7 +16,7 @@ from .node import Node
 
 MEMORY_MB = 4096
 RETENTION = 60
-"""Short, so that segments and logs are collected while faults strike."""
+"""Short, so that segments and logs are collected while faults inject."""
 BACKLOG = 1000
 """For each shard. Low, so that an overload reaches it in seconds."""
 
@@ -162,7 +162,7 @@ class Cluster:
         node.start()
 
 
-class Served(Cluster):
+class SingleProcess(Cluster):
     """`coref serve`: the whole service in one process, on one disk."""
 
     distributed = False

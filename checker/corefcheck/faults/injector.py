@@ -8,17 +8,17 @@ import time
 from ..waiting import spawn, wait_for
 
 
-class Stuck(Exception):
+class NoProgress(Exception):
     """The cluster did not do in time what it has to. That is recorded, and no further fault is injected."""
 
 
-class Scene:
-    def __init__(self, cluster, workload, patience):
+class Injector:
+    def __init__(self, cluster, workload, timeout):
         self.cluster = cluster
         self.workload = workload
         self.record = workload.record
         self.rng = None
-        self.patience = patience
+        self.timeout = timeout
         self.kind = "start"
         self.failing = set()
         """The ids of the mentions that were sent to make a stage fail."""
@@ -27,17 +27,17 @@ class Scene:
     def begin(self, kind, rng):
         self.kind, self.rng, self._prepared_from = kind, rng, self.record.now()
 
-    def say(self, text):
+    def log(self, text):
         print(f"{self.record.now():7.1f} s  {time.strftime('%H:%M:%S')}  {text}", file=sys.stderr, flush=True)
 
     @contextlib.contextmanager
     def fault(self, nodes, **notes):
-        """Enter it once the harm is done, and leave it before the healing: all in between is under the fault.
+        """Enter it once the fault is in force, and leave it before the healing: all in between is under the fault.
 
         The notes are for the analysis; README.md describes them.
         """
         start = self.record.now()
-        self.say(
+        self.log(
             f"{self.kind}: {' '.join(node.name for node in nodes)} {notes.get('moment', '')} {notes.get('what', '')}"
         )
         lists = {name: [node.url for node in notes[name]] for name in ("minority", "under_three") if name in notes}
@@ -50,7 +50,7 @@ class Scene:
             self._prepared_from = times["end"]
 
     @contextlib.contextmanager
-    def again_and_again(self, action, pause):
+    def repeating(self, action, pause):
         done = threading.Event()
 
         def loop():
@@ -66,9 +66,9 @@ class Scene:
             thread.join()
 
     def expect(self, what, condition, promise="progress"):
-        value = wait_for(condition, self.patience, every=0.2)
+        value = wait_for(condition, self.timeout, every=0.2)
         if not self.record.probe(promise, value, f"{self.kind}: {what}"):
-            raise Stuck(f"{what}: not within {self.patience} s. Status: {self.cluster.status()}")
+            raise NoProgress(f"{what}: not within {self.timeout} s. Status: {self.cluster.status()}")
         return value
 
     def read(self, path):
@@ -82,7 +82,7 @@ class Scene:
         for node in nodes:
             self.expect(f"{node.name} acknowledges", lambda node=node: acknowledged_at.get(node.url, 0) > since)
 
-    def outlast(self, *victims):
+    def await_progress_without(self, *victims):
         """Holds a fault until the other nodes have carried on without its victims, and a little longer."""
         self.expect_progress(self.cluster.others(*victims))
         time.sleep(self.rng.uniform(0, 3))
@@ -102,7 +102,7 @@ class Scene:
     def any_nodes(self, count):
         return self.rng.sample(self.cluster.nodes, count)
 
-    def holder(self, role):
+    def node_with(self, role):
         """A node that has the role now."""
         if role == "distributor":
             return self.expect("a distributor is elected", self.cluster.distributor)
@@ -114,10 +114,10 @@ class Scene:
             return self.rng.choice(self.expect("there are voters", self.cluster.voters))
         return self.rng.choice(self.cluster.nodes)
 
-    def any_holder(self):
+    def any_leader_or_node(self):
         """A leader of either kind, or any node."""
-        return self.holder(self.rng.choice(["distributor", "zookeeper-leader", "node"]))
+        return self.node_with(self.rng.choice(["distributor", "zookeeper-leader", "node"]))
 
     def leading_roles(self, node):
-        roles = [role for role in ("distributor", "zookeeper-leader") if self.holder(role) is node]
+        roles = [role for role in ("distributor", "zookeeper-leader") if self.node_with(role) is node]
         return [*roles, "master"] if self.cluster.master() is node else roles

@@ -1,4 +1,4 @@
-"""The loss of one node after another on real machines. Each runs the same timetable, and strikes only itself."""
+"""The loss of one node after another on real machines. Each runs the same schedule, and injects only its own faults."""
 
 import contextlib
 import json
@@ -11,10 +11,10 @@ import time
 from urllib.parse import urlsplit
 
 from ..clients.api import request
-from ..lab.sandbox import sh
+from ..testbed.sandbox import sh
 
 ROLES = ["plain", "voter", "distributor", "zookeeper-leader"]
-PLAN = [f"{harm}-{role}" for harm in ("kill", "cut") for role in ROLES]
+PLAN = [f"{failure}-{role}" for failure in ("kill", "cut") for role in ROLES]
 NOTICE = 2
 """Seconds before its fault at which a victim is chosen, so that all machines choose from a healthy cluster's status."""
 
@@ -57,25 +57,25 @@ class Machine:
 
 
 def follow(machine, plan, first, period, hold):
-    """Prints each fault that struck this machine, as `check analyse --faults` takes it."""
+    """Prints each fault of this machine, as `check analyse --faults` takes it."""
     address = urlsplit(machine.url).netloc
     for number, kind in enumerate(plan):
-        harm, role = kind.split("-", 1)
+        failure, role = kind.split("-", 1)
         due = first + number * period
         time.sleep(max(0, due - NOTICE - time.time()))
         try:
             status = machine.status()
             leaders = _leaders(status)
-            if _holder(role, status, leaders, number) != address:
+            if _node_with(role, status, leaders, number) != address:
                 continue
         except (OSError, LookupError, TypeError, ArithmeticError):
             continue  # This node has not recovered, as the clients' record will show.
         time.sleep(max(0, due - time.time()))
         fault = {"kind": kind, "nodes": [machine.url], "one_node_lost": True}
         fault["roles"] = [name for name, leader in leaders.items() if leader == address]
-        if harm == "cut":
+        if failure == "cut":
             fault.update(minority=[machine.url], under_three=[machine.url])
-        with getattr(machine, harm)([node["address"] for node in status["nodes"] if node["address"] != address]):
+        with getattr(machine, failure)([node["address"] for node in status["nodes"] if node["address"] != address]):
             fault["start"] = time.time()
             time.sleep(hold)
             fault["end"] = time.time()
@@ -90,7 +90,7 @@ def _leaders(status):
     }
 
 
-def _holder(role, status, leaders, number):
+def _node_with(role, status, leaders, number):
     if role in leaders:
         return leaders[role]
     voters = status["storage"]["voters"]

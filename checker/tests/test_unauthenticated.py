@@ -4,7 +4,7 @@ import struct
 import unittest
 from pathlib import Path
 
-from corefcheck.faults.strangers import spark_approaches
+from corefcheck.faults.unauthenticated import spark_attempts
 
 
 def frame(kind, payload):
@@ -13,7 +13,7 @@ def frame(kind, payload):
 
 class SparkDownloads(unittest.TestCase):
     def test_data_after_a_failure_is_noticed(self):
-        download = spark_approaches([Path("/etc/secret")])[0]
+        download = spark_attempts([Path("/etc/secret")])[0]
         failure = frame(8, b"Stream '/jars/x' was not found.")
         self.assertFalse(download.served(failure * 2))
         self.assertTrue(download.served(failure + frame(7, b"/files/secret") + b"the file"))
