@@ -64,6 +64,10 @@ sub-entities, whose millions of values overflowed the index's stage. Our first r
 place: one decision cannot be halved. Now the work is bounded where it is done. Regroup samples only the smallest entities, up to a limit in bytes, and treats
 each of the others alone and as one block. The price: "different" inside an entity of over 6 MB expels one mention, and leaves it to the following round to move its kin.
 
+That was still not enough. With the same seed, a decision touched entities of 5,003 and 2,429 wide filings, and the ordinary search merged them. Rewriting 1.9 million values in the index
+overflowed its task in every pass that held such a decision. The same limit now holds for the search: a published entity of over 6 MB does not move. Indexing an entity's values by the
+mention's shard would lift the limit, but a narrowed search would then have to ask every shard.
+
 **The main job** runs no further stage unless an epoch has rulings or revises a decided mention. We
 timed `b84db58`, which also has [the feed of changes](the-feed-of-changes.md), against itself with
 `b84db58`, `02f30ee` and `7b45ab2` reverted: `coref serve --threads 8` on 8 CPUs of an idle 32-core AMD

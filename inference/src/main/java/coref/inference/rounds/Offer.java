@@ -61,12 +61,19 @@ record Offer(Context context) implements Stage {
               context.attaching()
                   ? Route.Waiting.of(shard.get(Tables.ARRIVALS, entity)).asEntity(entity, context)
                   : shard.get(context.tables().entities(), entity);
-          // Two entities of over half the limit cannot merge, and this is the smaller of its pairs.
-          if (row != null && row.length <= context.settings().entityBytes() / 2) {
+          if (row != null && mayMove(entity, row)) {
             offers[0] += offer(entity, row, Candidate.best(pairs), mail);
           }
         });
     tally.add(Counts.OFFERS, offers[0]);
+  }
+
+  /** It is the smaller of its pairs, and two entities of over half the limit cannot merge. */
+  private boolean mayMove(long entity, byte[] row) {
+    Settings settings = context.settings();
+    return row.length <= settings.movableBytes()
+        || (row.length <= settings.entityBytes() / 2
+            && !context.entity(entity, row, context.model()).published());
   }
 
   private int offer(long entity, byte[] row, List<Candidate> best, Mail mail) {

@@ -42,9 +42,6 @@ import java.util.function.Predicate;
 record Regroup(Context context) implements Stage {
   private static final int MOST_SOURCES = 8;
 
-  /** Whatever is sampled may move, and the index then rewrites every one of its values. */
-  private static final int SAMPLED_SHARE_OF_ENTITY_LIMIT = 8;
-
   @Override
   public void run(Shard shard, Mail mail, Tally tally) {
     Owner owner = new Owner(context, shard, mail);
@@ -143,7 +140,7 @@ record Regroup(Context context) implements Stage {
    */
   private Deque<Affected> removeTooLarge(Map<Long, Affected> affected) {
     Deque<Affected> removed = new ArrayDeque<>();
-    long left = context.settings().entityBytes() / SAMPLED_SHARE_OF_ENTITY_LIMIT;
+    long left = context.settings().movableBytes();
     for (Affected one :
         affected.values().stream().sorted(Comparator.comparingInt(Affected::bytes)).toList()) {
       left -= one.bytes;

@@ -24,6 +24,9 @@ public record Settings(
   /** Sampling an entity takes about so many times the bytes of its row. */
   private static final int ENTITY_EXPANSION = 8;
 
+  /** Indexing a moved entity's values takes about 26 times the bytes of its row. Leave room. */
+  private static final int MOVE_EXPANSION = 64;
+
   /** Summaries, their copies and their terms take at worst about so many times the text's bytes. */
   private static final int TEXT_EXPANSION = 16;
 
@@ -64,6 +67,14 @@ public record Settings(
   /** An entity of this size accepts no more mentions, since a task has to unpack it whole. */
   public long entityBytes() {
     return taskBytes / ENTITY_EXPANSION;
+  }
+
+  /**
+   * The largest published entity that may move. One task has to rewrite all of its values in the
+   * index of names, and a smaller pass does not make that less.
+   */
+  public long movableBytes() {
+    return taskBytes / MOVE_EXPANSION;
   }
 
   /** How much stored text one task may summarize, in a slice of a refit or of a rebuild. */
