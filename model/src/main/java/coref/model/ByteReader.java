@@ -35,6 +35,11 @@ public final class ByteReader {
     return this;
   }
 
+  /** Without moving on. */
+  public byte byteAt(int position) {
+    return buffer[position];
+  }
+
   public boolean hasMore() {
     return position < buffer.length;
   }

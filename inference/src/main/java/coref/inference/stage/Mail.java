@@ -22,6 +22,8 @@ public final class Mail {
   /** For sorting a message by its key. */
   private static final int INDEX_BYTES = 32;
 
+  private static final int PREFETCHED = 32;
+
   private final int shard;
   private final Sharding sharding;
   private final List<Packet> received;
@@ -32,6 +34,10 @@ public final class Mail {
   private final long[] bytesTo;
   private int draftChannel = -1;
   private long draftKey;
+
+  /** Keeps the compiler from dropping the reads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   public Mail(int shard, Sharding sharding, List<Packet> received) {
     this(shard, sharding, received, new MemoryBudget());
@@ -103,7 +109,10 @@ public final class Mail {
           places.add(key, (long) (readers.size() - 1) << Integer.SIZE | in.position());
         });
     places.sort();
-    for (int next = 0; next < places.size(); ) {
+    for (int next = 0, fetched = 0; next < places.size(); ) {
+      if (next >= fetched) {
+        fetched = prefetch(readers, places, next);
+      }
       long key = places.key(next);
       List<T> group = new ArrayList<>(2);
       long decoded = 0;
@@ -119,6 +128,20 @@ public final class Mail {
       budget.release(decoded);
     }
     budget.release((long) INDEX_BYTES * places.size());
+  }
+
+  /**
+   * Sorted messages lie all over their packets, so each is a cache miss. Touching a batch of them
+   * in one loop lets the misses overlap. Returns where the batch ends.
+   */
+  private int prefetch(List<ByteReader> readers, KeyedPlaces places, int from) {
+    int to = Math.min(places.size(), from + PREFETCHED);
+    for (int i = from; i < to; i++) {
+      long place = places.place(i);
+      // The byte before a message is its length, so there is one even if the message is empty.
+      touched += readers.get((int) (place >>> Integer.SIZE)).byteAt((int) place - 1);
+    }
+    return to;
   }
 
   /** Takes the messages about one key, in the order of their senders. It may change the list. */
