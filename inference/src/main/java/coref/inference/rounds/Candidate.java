@@ -95,6 +95,10 @@ final class Candidate {
     return keys.toLongArray();
   }
 
+  int mismatches() {
+    return mismatches;
+  }
+
   double votes() {
     return votes;
   }
