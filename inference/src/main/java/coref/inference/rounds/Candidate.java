@@ -95,10 +95,6 @@ final class Candidate {
     return keys.toLongArray();
   }
 
-  int mismatches() {
-    return mismatches;
-  }
-
   double votes() {
     return votes;
   }

@@ -17,11 +17,6 @@ record Offer(Context context) implements Stage {
   private static final int MOST_CLOSE = 2;
 
   /**
-   * A mention nearly always joins a candidate that has these votes, and twice those of the next.
-   */
-  private static final double SURE = 2.5;
-
-  /**
    * More than the vote of any one key. A mention with no such candidate will probably start an
    * entity, which probes in the next round. Offering it now too would score the same pairs twice.
    */
@@ -33,17 +28,16 @@ record Offer(Context context) implements Stage {
    * @param keys some that it shares with the candidate, the rarest first
    * @param votes see {@link Candidate}
    * @param close whether they share so much that, if they do not merge, a part may be misplaced
-   * @param sure whether it is a new mention that will join the candidate unscored
    * @param row all of it if they are close, and otherwise only its sum
    */
-  record Copy(long entity, long[] keys, float votes, boolean close, boolean sure, byte[] row) {
+  record Copy(long entity, long[] keys, float votes, boolean close, byte[] row) {
     private static final float STEPS_PER_VOTE = 16;
 
     void send(long candidate, Mail mail) {
       mail.post(Channels.OFFERS, candidate)
           .key(entity)
           .keys(keys)
-          .varint((long) (votes * STEPS_PER_VOTE) << 2 | (sure ? 2 : 0) | (close ? 1 : 0))
+          .varint((long) (votes * STEPS_PER_VOTE) << 1 | (close ? 1 : 0))
           .bytes(row);
     }
 
@@ -51,13 +45,7 @@ record Offer(Context context) implements Stage {
       long entity = in.key();
       long[] keys = in.keys();
       int packed = in.count();
-      return new Copy(
-          entity,
-          keys,
-          (packed >> 2) / STEPS_PER_VOTE,
-          (packed & 1) != 0,
-          (packed & 2) != 0,
-          in.bytes());
+      return new Copy(entity, keys, (packed >> 1) / STEPS_PER_VOTE, (packed & 1) == 1, in.bytes());
     }
   }
 
@@ -96,13 +84,7 @@ record Offer(Context context) implements Stage {
     for (int place = 0; place < best.size(); place++) {
       Candidate candidate = best.get(place);
       boolean close = place < MOST_CLOSE && candidate.votes() >= CLOSE;
-      boolean sure =
-          context.attaching()
-              && place == 0
-              && candidate.mismatches() == 0
-              && candidate.votes() >= SURE
-              && (best.size() == 1 || 2 * best.get(1).votes() < candidate.votes());
-      new Copy(entity, candidate.keys(), (float) candidate.votes(), close, sure, close ? row : head)
+      new Copy(entity, candidate.keys(), (float) candidate.votes(), close, close ? row : head)
           .send(candidate.entity(), mail);
     }
     return best.size();

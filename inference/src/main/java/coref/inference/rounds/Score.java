@@ -93,7 +93,9 @@ record Score(Context context) implements Stage {
             tally.add(Counts.OVERSIZED_OFFERS, offered - copies.size());
           }
           if (!copies.isEmpty()) {
-            edges[0] += score(context.entity(host, row, model), model, copies, room, mail, effort);
+            edges[0] +=
+                score(
+                    new Side(context.entity(host, row, model), model), copies, room, mail, effort);
           }
         });
     tally.add(Counts.EDGES, edges[0]);
@@ -102,24 +104,14 @@ record Score(Context context) implements Stage {
 
   /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
   private int score(
-      StoredEntity entity,
-      Model model,
-      List<Offer.Copy> copies,
-      long roomInEntity,
-      Mail mail,
-      Effort effort) {
-    long host = entity.id();
-    Side ours = null;
+      Side ours, List<Offer.Copy> copies, long roomInEntity, Mail mail, Effort effort) {
+    long host = ours.entity.id();
     List<Edge> edges = new ArrayList<>();
     long room = Math.min(VISITOR_BYTES, roomInEntity);
     copies.sort(Comparator.comparingLong(Offer.Copy::entity));
     for (Offer.Copy copy : copies) {
-      Prospect best = new Prospect(copy.keys()[0], 1000L * Model.NAT, true);
-      if (!copy.sure()) {
-        ours = ours == null ? new Side(entity, model) : ours;
-        Side theirs = new Side(context.entity(copy.entity(), copy.row(), model), model);
-        best = prospect(ours, theirs, copy, effort);
-      }
+      Side theirs = new Side(context.entity(copy.entity(), copy.row(), ours.model), ours.model);
+      Prospect best = prospect(ours, theirs, copy, effort);
       if (best.gain > 0) {
         edges.add(
             new Edge(copy.entity(), host, best.before(copy.keys()), room > 0 ? best.gain : 0));
