@@ -7,15 +7,15 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * Says that a table lacks a key, 99 times in 100, from one cache line.
  *
  * <p>It is a split block Bloom filter (Putze, Sanders and Singler, 2007): a key sets one bit in
- * each of the eight words of its line. Where the keys are spread evenly, each line has an equal
+ * each of the eight half-words of its line. Where the keys are spread evenly, each line has an equal
  * range of them. Stages look keys up in ascending order, and so read the filter from front to back
  * without cache misses. Otherwise the line is chosen by the key's hash.
  *
  * @param keysPerLine the width of each line's range, from {@code firstKey} on; or {@link #HASHED}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record KeyFilter(int[] words, long firstKey, long keysPerLine) {
-  static final int LINE_WORDS = 8;
+record KeyFilter(long[] words, long firstKey, long keysPerLine) {
+  static final int LINE_WORDS = 4;
   static final long HASHED = 0;
 
   private static final int ENTRIES_PER_LINE = 24;
@@ -33,12 +33,12 @@ record KeyFilter(int[] words, long firstKey, long keysPerLine) {
     long first = keys.getLong(0);
     long span = keys.getLong(keys.size() - 1) - first;
     if (lines > 1) {
-      KeyFilter ordered = new KeyFilter(new int[lines * LINE_WORDS], first, span / lines + 1);
+      KeyFilter ordered = new KeyFilter(new long[lines * LINE_WORDS], first, span / lines + 1);
       if (ordered.addAll(keys, grouped).falsePositives(keys) <= MAX_FALSE_POSITIVES) {
         return ordered;
       }
     }
-    return new KeyFilter(new int[lines * LINE_WORDS], first, HASHED).addAll(keys, grouped);
+    return new KeyFilter(new long[lines * LINE_WORDS], first, HASHED).addAll(keys, grouped);
   }
 
   static boolean inOneGroup(long key, long other) {
@@ -61,19 +61,16 @@ record KeyFilter(int[] words, long firstKey, long keysPerLine) {
   private KeyFilter addAll(LongList keys, boolean grouped) {
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.getLong(i);
-      add(key, mix(key));
+      add(key, new HashedKey(key));
       if (grouped && beginsGroup(keys, i)) {
-        add(startOfGroup(key), mix(groupOf(key)));
+        add(startOfGroup(key), new HashedKey(groupOf(key)));
       }
     }
     return this;
   }
 
-  private void add(long position, long hash) {
-    int line = line(position, hash);
-    for (int word = 0; word < LINE_WORDS; word++) {
-      words[line + word] |= bit(hash, word);
-    }
+  private void add(long position, HashedKey entry) {
+    entry.addTo(words, line(position, entry.hash));
   }
 
   /** The expected rate, if absent keys are spread as these are. */
@@ -84,7 +81,8 @@ record KeyFilter(int[] words, long firstKey, long keysPerLine) {
       int line = line(keys.getLong(i), 0);
       double chance = 1;
       for (int word = 0; word < LINE_WORDS; word++) {
-        chance *= Integer.bitCount(words[line + word]) / (double) Integer.SIZE;
+        chance *= Integer.bitCount((int) words[line + word]) / (double) Integer.SIZE;
+        chance *= Long.bitCount(words[line + word] >>> Integer.SIZE) / (double) Integer.SIZE;
       }
       sum += chance;
     }
@@ -92,29 +90,14 @@ record KeyFilter(int[] words, long firstKey, long keysPerLine) {
   }
 
   /** The key must lie between the table's first and last. */
-  boolean mayHold(long key) {
-    return holds(key, mix(key));
+  boolean mayHold(HashedKey sought) {
+    return sought.isIn(words, line(sought.key, sought.hash));
   }
 
   /** The same for any key of its group. */
   boolean mayHoldGroupOf(long key) {
-    return holds(startOfGroup(key), mix(groupOf(key)));
-  }
-
-  private boolean holds(long position, long hash) {
-    int line = line(position, hash);
-    int missing = 0;
-    for (int word = 0; word < LINE_WORDS; word++) {
-      missing |= bit(hash, word) & ~words[line + word];
-    }
-    return missing == 0;
-  }
-
-  /** The finalizer of SplitMix64. Keys are mostly hashes already, but need not be. */
-  private static long mix(long value) {
-    value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
-    value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
-    return value ^ (value >>> 31);
+    HashedKey group = new HashedKey(groupOf(key));
+    return group.isIn(words, line(startOfGroup(key), group.hash));
   }
 
   private int line(long position, long hash) {
@@ -123,9 +106,5 @@ record KeyFilter(int[] words, long firstKey, long keysPerLine) {
             ? ((hash >>> 40) * (words.length / LINE_WORDS)) >>> 24
             : (position - firstKey) / keysPerLine;
     return (int) line * LINE_WORDS;
-  }
-
-  private static int bit(long hash, int word) {
-    return 1 << ((hash >>> (5 * word)) & 31);
   }
 }

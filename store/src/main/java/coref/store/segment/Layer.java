@@ -39,13 +39,13 @@ public interface Layer {
 
   /** For one thread's many look-ups in the table. */
   default Seeker seeker(int table) {
-    return key -> get(table, key);
+    return sought -> get(table, sought.key);
   }
 
   /** Looks keys up, fastest in ascending order. It is of no further use once it has thrown. */
   interface Seeker {
     /** Null if the layer does not mention the key. The row is valid until the next call. */
-    Row get(long key);
+    Row get(HashedKey sought);
   }
 
   /**

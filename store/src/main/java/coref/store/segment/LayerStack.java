@@ -160,7 +160,8 @@ public final class LayerStack implements Rows {
         return null;
       }
       Seeker[] column = seekersOf(key);
-      return LayerStack.assemble(key, column.length, i -> column[i].get(key));
+      HashedKey sought = new HashedKey(key);
+      return LayerStack.assemble(key, column.length, i -> column[i].get(sought));
     }
 
     private Seeker[] seekersOf(long key) {

@@ -92,7 +92,7 @@ public final class SegmentReader implements Layer {
 
   @Override
   public Seeker seeker(int table) {
-    return readers[table] == null ? key -> null : readers[table].seeker();
+    return readers[table] == null ? sought -> null : readers[table].seeker();
   }
 
   @Override

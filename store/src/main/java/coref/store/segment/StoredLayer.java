@@ -46,12 +46,12 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
       }
 
       @Override
-      public Row get(long key) {
+      public Row get(HashedKey sought) {
         try {
-          return rows.get(key);
+          return rows.get(sought);
         } catch (CorruptSegmentException e) {
           rows = open();
-          return StoredLayer.this.get(table, key);
+          return StoredLayer.this.get(table, sought.key);
         }
       }
     };

@@ -21,7 +21,7 @@ final class TableIndex {
           "the index of " + header.table().name() + " fails its check");
     }
     long filterBytes = stored.length - (long) header.blocks() * (Long.BYTES + Integer.BYTES);
-    require(filterBytes >= KeyFilter.LINE_WORDS * Integer.BYTES, header);
+    require(filterBytes >= KeyFilter.LINE_WORDS * Long.BYTES, header);
     ByteBuffer in = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
     lastKeys = new long[header.blocks() + 1];
     ends = new long[header.blocks() + 1];
@@ -34,8 +34,8 @@ final class TableIndex {
     require(
         ends[header.blocks()] == header.index() && lastKeys[header.blocks()] == header.lastKey(),
         header);
-    int[] words = new int[in.remaining() / Integer.BYTES];
-    in.asIntBuffer().get(words);
+    long[] words = new long[in.remaining() / Long.BYTES];
+    in.asLongBuffer().get(words);
     filter = new KeyFilter(words, header.firstKey(), header.keysPerLine());
     blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
   }

@@ -46,7 +46,7 @@ final class TableReader {
   }
 
   Row get(long key) {
-    if (key < header.firstKey() || key > header.lastKey() || !index().filter().mayHold(key)) {
+    if (key < header.firstKey() || key > header.lastKey() || !index().filter().mayHold(new HashedKey(key))) {
       return null;
     }
     BlockSeeker seeker = borrow();
@@ -138,8 +138,9 @@ final class TableReader {
     private RowBlock block;
 
     @Override
-    public Row get(long key) {
-      return key < firstKey || key > lastKey || !filter.mayHold(key) ? null : read(key);
+    public Row get(HashedKey sought) {
+      long key = sought.key;
+      return key < firstKey || key > lastKey || !filter.mayHold(sought) ? null : read(key);
     }
 
     Row read(long key) {

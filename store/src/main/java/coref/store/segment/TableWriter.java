@@ -76,8 +76,8 @@ final class TableWriter implements AutoCloseable {
     seal();
     writeWaiting();
     KeyFilter filter = KeyFilter.of(keys, table.kind().isGrouped());
-    for (int word : filter.words()) {
-      index.fixed32(word);
+    for (long word : filter.words()) {
+      index.fixed64(word);
     }
     byte[] bytes = index.toBytes();
     long indexStart = out.position();

@@ -160,8 +160,8 @@ final class SegmentTest {
       long[] held = LongStream.generate(keys).limit(20_000).sorted().toArray();
       KeyFilter filter = KeyFilter.of(LongList.of(held), false);
       assertThat(filter.keysPerLine() == KeyFilter.HASHED).isEqualTo(keys == clustered);
-      assertThat(LongStream.of(held).allMatch(filter::mayHold)).isTrue();
-      assertThat(LongStream.of(held).skip(1).filter(key -> filter.mayHold(key - 1)).count())
+      assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mayHold)).isTrue();
+      assertThat(LongStream.of(held).skip(1).filter(key -> filter.mayHold(new HashedKey(key - 1))).count())
           .isLessThan(held.length / 25);
     }
   }
