@@ -23,6 +23,15 @@ final class SearchWords {
   private static final int LONGEST_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
 
+  /** Each letter or digit in lower case, and 0 for the other characters. */
+  private static final char[] FOLDED_ASCII = new char[128];
+
+  static {
+    for (char c = 0; c < FOLDED_ASCII.length; c++) {
+      FOLDED_ASCII[c] = Character.isLetterOrDigit(c) ? Character.toLowerCase(c) : 0;
+    }
+  }
+
   /** Loaded on first need, since that takes most of a second. */
   private static final class Icu {
     // BGN spells Cyrillic as passports and filings do: "Zhukov", where Any-Latin gives "Zukov".
@@ -49,16 +58,15 @@ final class SearchWords {
 
   /** The words run together. Most attribute values take the short way, which makes no words. */
   static String joined(String text) {
-    if (!isAscii(text)) {
-      return String.join("", of(text));
-    }
     char[] letters = new char[text.length()];
     int length = 0;
     for (int i = 0; i < letters.length; i++) {
       char c = text.charAt(i);
-      if (Character.isLetterOrDigit(c)) {
-        letters[length++] = Character.toLowerCase(c);
+      if (c >= FOLDED_ASCII.length) {
+        return String.join("", of(text));
       }
+      letters[length] = FOLDED_ASCII[c];
+      length += FOLDED_ASCII[c] == 0 ? 0 : 1;
     }
     return new String(letters, 0, length);
   }
@@ -70,8 +78,8 @@ final class SearchWords {
     int length = 0;
     for (int i = 0, c; i < text.length(); i += Character.charCount(c)) {
       c = text.codePointAt(i);
-      if (c < 128 && Character.isLetterOrDigit(c)) {
-        word[length++] = (char) Character.toLowerCase(c);
+      if (c < 128 && FOLDED_ASCII[c] != 0) {
+        word[length++] = FOLDED_ASCII[c];
       } else if (c >= 128 && !isApostrophe(c) && (UCharacter.isLetterOrDigit(c) || isMark(c))) {
         length += Character.toChars(UCharacter.toLowerCase(c), word, length);
       } else if (length > 0 && !isApostrophe(c)) {
