@@ -45,7 +45,7 @@ public final class Compactor {
   private static final double ROOMY = 2.0 / 3;
 
   private static final int SLICES = 16;
-  private static final int BUDGET_IN_DELTAS = 2;
+  private static final int BUDGET_IN_DELTAS = 4;
   private static final int UNHURRIED_FILES = 3;
 
   /**
@@ -61,8 +61,9 @@ public final class Compactor {
   private static final int OVERDUE = 5;
 
   /**
-   * Merging a tier frees little, so it is worth its bytes only in the directory, where searches scan
-   * every layer. The other families' tiers are so many times as wide: a full merge mostly comes first.
+   * Merging a tier frees little, so it is worth its bytes only in the directory, where searches
+   * scan every layer. The other families' tiers are so many times as wide: a full merge mostly
+   * comes first.
    */
   private static final int WIDE_TIERS = 3;
 
@@ -269,12 +270,14 @@ public final class Compactor {
     double draw = joining.isEmpty() ? luck : sharedLuck;
     List<Merge> full = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<Merge> merges =
-        new ArrayList<>(affordable(new MergeQueue(segments).byReward(full), budget, limits.room, draw));
+        new ArrayList<>(
+            affordable(new MergeQueue(segments).byReward(full), budget, limits.room, draw));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage = 1 - Garbage.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
       double urge = Math.min(1, garbage / mostGarbage - 0.5);
-      int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room, draw).size() : 0;
+      int count =
+          urge > 0 ? affordable(merges, (long) (urge * budget), limits.room, draw).size() : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<Merge> due =

@@ -134,7 +134,9 @@ final class EpochShard implements Shard {
       buffers[table.id()] = new TableBuffer(table);
     }
     budget.reserve(ROW_OVERHEAD + row.length);
-    buffers[table.id()].put(key, row);
+    LayerStack.Reader reader = readers[table.id()];
+    boolean mayPatch = reader != null && !table.kind().isText() && !isCleared(table);
+    buffers[table.id()].put(key, row, mayPatch ? reader.patchOnLast(key, row) : null);
   }
 
   @Override

@@ -22,6 +22,9 @@ final class TableBuffer {
   private final LongArrayList keys = new LongArrayList();
   private final List<byte[]> rows = new ArrayList<>();
 
+  /** For each row, null or the patch that is stored in its place. */
+  private final List<byte[]> patches = new ArrayList<>();
+
   /** Each key's place in the lists, kept only once they are out of order. */
   private Long2IntOpenHashMap places;
 
@@ -36,10 +39,11 @@ final class TableBuffer {
     return table;
   }
 
-  void put(long key, byte[] row) {
+  void put(long key, byte[] row, byte[] patch) {
     int place = placeOf(key);
     if (place >= 0) {
       rows.set(place, row);
+      patches.set(place, patch);
       return;
     }
     if (places == null && !isPastTheEnd(key)) {
@@ -57,6 +61,7 @@ final class TableBuffer {
     }
     keys.add(key);
     rows.add(row);
+    patches.add(patch);
   }
 
   byte[] get(long key) {
@@ -126,7 +131,12 @@ final class TableBuffer {
 
       @Override
       public byte[] row() {
-        return rows.get((int) sources[at]);
+        return (isPatch() ? patches : rows).get((int) sources[at]);
+      }
+
+      @Override
+      public boolean isPatch() {
+        return patches.get((int) sources[at]) != null;
       }
     };
   }

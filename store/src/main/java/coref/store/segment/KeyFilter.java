@@ -7,9 +7,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * Says that a table lacks a key, 99 times in 100, from one cache line.
  *
  * <p>It is a split block Bloom filter (Putze, Sanders and Singler, 2007): a key sets one bit in
- * each of the eight half-words of its line. Where the keys are spread evenly, each line has an equal
- * range of them. Stages look keys up in ascending order, and so read the filter from front to back
- * without cache misses. Otherwise the line is chosen by the key's hash.
+ * each of the eight half-words of its line. Where the keys are spread evenly, each line has an
+ * equal range of them. Stages look keys up in ascending order, and so read the filter from front to
+ * back without cache misses. Otherwise the line is chosen by the key's hash.
  *
  * @param keysPerLine the width of each line's range, from {@code firstKey} on; or {@link #HASHED}
  */

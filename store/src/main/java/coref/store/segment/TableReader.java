@@ -46,7 +46,9 @@ final class TableReader {
   }
 
   Row get(long key) {
-    if (key < header.firstKey() || key > header.lastKey() || !index().filter().mayHold(new HashedKey(key))) {
+    if (key < header.firstKey()
+        || key > header.lastKey()
+        || !index().filter().mayHold(new HashedKey(key))) {
       return null;
     }
     BlockSeeker seeker = borrow();

@@ -161,7 +161,11 @@ final class SegmentTest {
       KeyFilter filter = KeyFilter.of(LongList.of(held), false);
       assertThat(filter.keysPerLine() == KeyFilter.HASHED).isEqualTo(keys == clustered);
       assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mayHold)).isTrue();
-      assertThat(LongStream.of(held).skip(1).filter(key -> filter.mayHold(new HashedKey(key - 1))).count())
+      assertThat(
+              LongStream.of(held)
+                  .skip(1)
+                  .filter(key -> filter.mayHold(new HashedKey(key - 1)))
+                  .count())
           .isLessThan(held.length / 25);
     }
   }
