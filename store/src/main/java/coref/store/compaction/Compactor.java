@@ -45,7 +45,7 @@ public final class Compactor {
   private static final double ROOMY = 2.0 / 3;
 
   private static final int SLICES = 16;
-  private static final int BUDGET_IN_DELTAS = 4;
+  private static final int BUDGET_IN_DELTAS = 2;
   private static final int UNHURRIED_FILES = 3;
 
   /**

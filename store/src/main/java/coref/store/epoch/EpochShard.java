@@ -134,9 +134,7 @@ final class EpochShard implements Shard {
       buffers[table.id()] = new TableBuffer(table);
     }
     budget.reserve(ROW_OVERHEAD + row.length);
-    LayerStack.Reader reader = readers[table.id()];
-    boolean mayPatch = reader != null && !table.kind().isText() && !isCleared(table);
-    buffers[table.id()].put(key, row, mayPatch ? reader.patchOnLast(key, row) : null);
+    buffers[table.id()].put(key, row);
   }
 
   @Override

@@ -22,9 +22,6 @@ final class TableBuffer {
   private final LongArrayList keys = new LongArrayList();
   private final List<byte[]> rows = new ArrayList<>();
 
-  /** For each row, null or the patch that is stored in its place. */
-  private final List<byte[]> patches = new ArrayList<>();
-
   /** Each key's place in the lists, kept only once they are out of order. */
   private Long2IntOpenHashMap places;
 
@@ -39,11 +36,10 @@ final class TableBuffer {
     return table;
   }
 
-  void put(long key, byte[] row, byte[] patch) {
+  void put(long key, byte[] row) {
     int place = placeOf(key);
     if (place >= 0) {
       rows.set(place, row);
-      patches.set(place, patch);
       return;
     }
     if (places == null && !isPastTheEnd(key)) {
@@ -61,7 +57,6 @@ final class TableBuffer {
     }
     keys.add(key);
     rows.add(row);
-    patches.add(patch);
   }
 
   byte[] get(long key) {
@@ -131,12 +126,7 @@ final class TableBuffer {
 
       @Override
       public byte[] row() {
-        return (isPatch() ? patches : rows).get((int) sources[at]);
-      }
-
-      @Override
-      public boolean isPatch() {
-        return patches.get((int) sources[at]) != null;
+        return rows.get((int) sources[at]);
       }
     };
   }

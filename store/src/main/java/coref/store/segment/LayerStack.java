@@ -143,8 +143,6 @@ public final class LayerStack implements Rows {
     private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
     private final Seeker[][] byStretch = new Seeker[stretches.length][];
     private int stretch;
-    private long lastKey = -1;
-    private Assembled last;
 
     private Reader(Table table) {
       this.table = table;
@@ -152,14 +150,8 @@ public final class LayerStack implements Rows {
 
     /** The row, or null. */
     public byte[] get(long key) {
-      last = assemble(key);
-      lastKey = key;
-      return last == null ? null : last.row;
-    }
-
-    /** The row as a patch on the one that was read last, if it replaces that and a patch pays. */
-    public byte[] patchOnLast(long key, byte[] row) {
-      return key == lastKey ? Patching.patchIfItPays(last, row) : null;
+      Assembled found = assemble(key);
+      return found == null ? null : found.row;
     }
 
     /** Null if there is no row. */

@@ -28,30 +28,22 @@ final class Patching implements RowCursor {
     }
     row = rows.row();
     patch = rows.isPatch();
-    if (!patch && mayPay(row)) {
-      byte[] difference = patchIfItPays(beneath.assemble(rows.key()), row);
-      patch = difference != null;
-      row = patch ? difference : row;
+    if (!patch && row.length > MIN_SAVING && row.length < LargeRow.MIN_BYTES) {
+      tryPatch(beneath.assemble(rows.key()));
     }
     return true;
   }
 
-  private static boolean mayPay(byte[] row) {
-    return row.length > MIN_SAVING && row.length < LargeRow.MIN_BYTES;
-  }
-
-  /** Null if the row is better written whole. */
-  static byte[] patchIfItPays(LayerStack.Assembled old, byte[] row) {
-    if (old == null || !mayPay(row) || old.row().length >= LargeRow.MIN_BYTES) {
-      return null;
+  private void tryPatch(LayerStack.Assembled old) {
+    if (old == null || old.row().length >= LargeRow.MIN_BYTES) {
+      return;
     }
     int steps = Patch.steps(old.patch()) + 1;
-    if (steps > MAX_STEPS || row.length <= steps * MIN_SAVING) {
-      return null;
+    if (steps <= MAX_STEPS && row.length > steps * MIN_SAVING) {
+      byte[] difference = Patch.between(old.row(), row);
+      patch = row.length - difference.length >= Math.max(steps * MIN_SAVING, row.length / 3);
+      row = patch ? difference : row;
     }
-    byte[] difference = Patch.between(old.row(), row);
-    int saved = row.length - difference.length;
-    return saved >= Math.max(steps * MIN_SAVING, row.length / 3) ? difference : null;
   }
 
   @Override
