@@ -70,6 +70,9 @@ public final class Compactor {
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
 
+  /** Its fractional part, in 64 bits. */
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   /**
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
@@ -125,7 +128,7 @@ public final class Compactor {
   private final int shard;
   private final Slice whole;
 
-  /** From 0 to 1: as good as random, and the same when a task is run again. */
+  /** From 0 to 1, and the same when a task is run again. */
   private final double luck;
 
   /** The same, but equal on all shards. */
@@ -149,12 +152,13 @@ public final class Compactor {
     this.mostGarbage = family == Family.RECORD ? Limits.DEFAULT.mostGarbage : limits.mostGarbage;
     this.shard = shard;
     this.whole = Slice.of(sharding, shard);
-    this.luck = draw(Hashes.of(epoch, shard));
-    this.sharedLuck = draw(Hashes.of(epoch, -1));
+    this.luck = draw(shard);
+    this.sharedLuck = draw(-1);
   }
 
+  /** Successive epochs' draws spread evenly, so there are no runs of epochs without a merge. */
   private double draw(long seed) {
-    return (Hashes.of(seed, family.tables()) >>> 11) * 0x1p-53;
+    return ((Hashes.of(seed, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
   }
 
   /**
