@@ -60,18 +60,11 @@ public final class Compactor {
   /** With so many layers more than a tier has, one merge is made whatever the budget. */
   private static final int OVERDUE = 5;
 
-  /**
-   * Merging a tier frees little, so it is worth its bytes only in the directory, where searches
-   * scan every layer. The other families' tiers are so many times as wide: a full merge mostly
-   * comes first.
-   */
-  private static final int WIDE_TIERS = 3;
+  /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
+  private static final int RECORD_PATIENCE = 3;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
-
-  /** Its fractional part, in 64 bits. */
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /**
    * @param youngBytes the size from which a segment is old
@@ -128,11 +121,8 @@ public final class Compactor {
   private final int shard;
   private final Slice whole;
 
-  /** From 0 to 1, and the same when a task is run again. */
+  /** From 0 to 1: as good as random, and the same when a task is run again. */
   private final double luck;
-
-  /** The same, but equal on all shards. */
-  private final double sharedLuck;
 
   public Compactor(
       SegmentFolder folder,
@@ -147,18 +137,12 @@ public final class Compactor {
     this.writers = writers;
     this.epoch = epoch;
     this.limits = limits;
-    this.ratio = limits.ratio * (family == Family.DIRECTORY ? 1 : WIDE_TIERS);
+    this.ratio = limits.ratio * (family == Family.RECORD ? RECORD_PATIENCE : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
     this.mostGarbage = family == Family.RECORD ? Limits.DEFAULT.mostGarbage : limits.mostGarbage;
     this.shard = shard;
     this.whole = Slice.of(sharding, shard);
-    this.luck = draw(shard);
-    this.sharedLuck = draw(-1);
-  }
-
-  /** Successive epochs' draws spread evenly, so there are no runs of epochs without a merge. */
-  private double draw(long seed) {
-    return ((Hashes.of(seed, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
+    this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
   }
 
   /**
@@ -271,17 +255,14 @@ public final class Compactor {
   private List<Merge> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<Slice> slices = whole.split(SLICES);
-    double draw = joining.isEmpty() ? luck : sharedLuck;
     List<Merge> full = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<Merge> merges =
-        new ArrayList<>(
-            affordable(new MergeQueue(segments).byReward(full), budget, limits.room, draw));
+        new ArrayList<>(affordable(new MergeQueue(segments).byReward(full), budget, limits.room));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage = 1 - Garbage.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
       double urge = Math.min(1, garbage / mostGarbage - 0.5);
-      int count =
-          urge > 0 ? affordable(merges, (long) (urge * budget), limits.room, draw).size() : 0;
+      int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room).size() : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<Merge> due =
@@ -289,7 +270,7 @@ public final class Compactor {
     long room = limits.room - merges.stream().mapToLong(Merge::bytes).sum();
     List<Merge> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty()) {
-      merges.addAll(affordable(deepestFirst, pace(deepestFirst.get(0), budget), room, draw));
+      merges.addAll(affordable(deepestFirst, pace(deepestFirst.get(0), budget), room));
     }
     return merges;
   }
@@ -310,15 +291,12 @@ public final class Compactor {
    * The first merges that fit the budget. One that fits in part is drawn with that chance. So small
    * epochs keep to their budget on average, with no account to carry over, and the shards of a
    * node, which all fill alike, do not all merge in the same one.
-   *
-   * @param draw in a large epoch the same on all shards, since the stage waits for the node that
-   *     merges most. Each shard draws for itself where the merge would exceed its share of the room
    */
-  private List<Merge> affordable(List<Merge> due, long budget, long room, double draw) {
+  private List<Merge> affordable(List<Merge> due, long budget, long room) {
     int count = 0;
     for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
-      if (Math.min(room, budget) - spent < bytes * (spent + bytes <= room ? draw : luck)) {
+      if (Math.min(room, budget) - spent < bytes * luck) {
         break;
       }
       spent += bytes;
