@@ -28,9 +28,6 @@ record Probe(Context context, boolean pairing) implements Stage {
   private static final int OTHERS = 4;
   private static final int VERY_LARGE = Postings.rank(64);
 
-  /** A commoner key has too small a vote to help outweigh a mismatch of signatures. */
-  private static final int MAX_HOLDERS_IF_MISMATCHED = 12;
-
   /** For each count, the numbers below it. */
   private static final int[][] FIRST_PLACES =
       IntStream.rangeClosed(0, Block.CAP)
@@ -105,23 +102,18 @@ record Probe(Context context, boolean pairing) implements Stage {
     return visitors + send(key, block.holders(), ours, hosts, mail);
   }
 
-  /** Tells the visitor of the hosts that may suit it. Returns how many they are. */
+  /** Tells the visitor of the hosts. Returns how many they are. */
   private static int send(long key, long holders, Posting visitor, List<Posting> hosts, Mail mail) {
     long[] candidates = new long[hosts.size()];
     byte[] mismatches = new byte[hosts.size()];
-    int count = 0;
-    for (Posting host : hosts) {
-      int differences = visitor.mismatches(host);
-      if (differences == 0 || holders <= MAX_HOLDERS_IF_MISMATCHED) {
-        candidates[count] = host.entity();
-        mismatches[count++] = (byte) differences;
-      }
+    for (int i = 0; i < candidates.length; i++) {
+      candidates[i] = hosts.get(i).entity();
+      mismatches[i] = (byte) visitor.mismatches(hosts.get(i));
     }
-    if (count > 0) {
-      new Pair(key, holders, Arrays.copyOf(candidates, count), Arrays.copyOf(mismatches, count))
-          .send(visitor.entity(), mail);
+    if (candidates.length > 0) {
+      new Pair(key, holders, candidates, mismatches).send(visitor.entity(), mail);
     }
-    return count;
+    return candidates.length;
   }
 
   /** The places in the block that the prober looks at. */
