@@ -4,11 +4,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 
@@ -22,20 +23,16 @@ import java.util.function.ToDoubleFunction;
  */
 public final class Runners {
   private final List<List<String>> nodes = new ArrayList<>();
-  private final Map<String, Set<Integer>> runs = new LinkedHashMap<>();
-  private final Map<String, Double> costs = new HashMap<>();
+  private final SortedMap<String, Set<Integer>> runs = new TreeMap<>();
+  private final ToDoubleFunction<String> cost;
 
   private Runners(List<List<String>> candidates, ToDoubleFunction<String> cost) {
-    candidates.stream()
-        .flatMap(List::stream)
-        .distinct()
-        .sorted()
-        .forEach(node -> runs.put(node, new TreeSet<>()));
+    this.cost = cost;
     for (List<String> ofShard : candidates) {
+      ofShard.forEach(node -> runs.putIfAbsent(node, new TreeSet<>()));
       runs.get(ofShard.get(0)).add(nodes.size());
       nodes.add(new ArrayList<>(ofShard));
     }
-    runs.keySet().forEach(node -> costs.put(node, cost.applyAsDouble(node)));
   }
 
   /**
@@ -61,7 +58,7 @@ public final class Runners {
 
   /** What a node would take with so many shards more. */
   private double time(String node, int more) {
-    return (runs.get(node).size() + more) * costs.get(node);
+    return (runs.get(node).size() + more) * cost.applyAsDouble(node);
   }
 
   private boolean relieve(String busy) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToDoubleFunction;
 
 /**
  * Where the tasks of one epoch prefer to run: on the executor of the shard's runner, and then on
@@ -25,14 +24,7 @@ final class Locality {
   /** By shard, the holders' executors as the epoch began, the runner's first. */
   private final List<List<Executor>> chosen = new ArrayList<>();
 
-  /**
-   * @param cost how long a node takes for a shard
-   */
-  Locality(
-      ExecutorRegistry executors,
-      Placement placement,
-      List<String> slow,
-      ToDoubleFunction<String> cost) {
+  Locality(ExecutorRegistry executors, Placement placement, List<String> slow) {
     this.executors = executors;
     this.placement = placement;
     avoided.addAll(slow);
@@ -42,7 +34,7 @@ final class Locality {
       // A name of its own keeps a shard without any from being balanced against the others.
       candidates.add(nodes.isEmpty() ? List.of("#" + shard) : nodes);
     }
-    for (List<String> balanced : Runners.balance(candidates, cost)) {
+    for (List<String> balanced : Runners.balance(candidates, node -> 1)) {
       List<Executor> holders = new ArrayList<>(onHolders(chosen.size()));
       holders.sort(Comparator.comparing(holder -> !holder.node().equals(balanced.get(0))));
       chosen.add(holders);

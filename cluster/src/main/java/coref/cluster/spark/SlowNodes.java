@@ -1,6 +1,5 @@
 package coref.cluster.spark;
 
-import com.google.common.collect.Maps;
 import coref.spark.TaskReport;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,7 +28,6 @@ final class SlowNodes {
   private static final int NODES_PER_AVOIDED = 4;
 
   private final LongSupplier nanoTime;
-  private final NodeSpeeds speeds = new NodeSpeeds();
   private final Map<String, Integer> lateInARow = new HashMap<>();
   private final Map<String, Long> avoidedSince = new TreeMap<>();
 
@@ -51,12 +49,10 @@ final class SlowNodes {
               nodeOfExecutor.apply(task.executor()), any -> new LongSummaryStatistics())
           .accept(task.stageNanos() + task.exchangeNanos());
     }
-    Map<String, Double> nanos = Maps.transformValues(byNode, SlowNodes::ordinary);
-    double median = nanos.values().stream().sorted().toList().get((nanos.size() - 1) / 2);
-    speeds.observe(nanos, median);
-    double limit = MIN_SLOWDOWN * median + MARGIN.toNanos();
+    double[] sorted = byNode.values().stream().mapToDouble(SlowNodes::ordinary).sorted().toArray();
+    double limit = MIN_SLOWDOWN * sorted[(sorted.length - 1) / 2] + MARGIN.toNanos();
     for (String node : runners) {
-      if (nanos.getOrDefault(node, limit) < limit) {
+      if (byNode.containsKey(node) && ordinary(byNode.get(node)) < limit) {
         lateInARow.remove(node);
       } else if (lateInARow.merge(node, 1, Integer::sum) >= STAGES_IN_A_ROW
           && nodes().size() < Math.max(1, runners.size() / NODES_PER_AVOIDED)) {
@@ -71,11 +67,6 @@ final class SlowNodes {
     return tasks.getCount() == 1
         ? tasks.getSum()
         : (tasks.getSum() - tasks.getMax()) / (tasks.getCount() - 1.0);
-  }
-
-  /** For lesser differences: how long the node takes for a shard, against the median node. */
-  double cost(String node) {
-    return speeds.cost(node);
   }
 
   synchronized List<String> nodes() {

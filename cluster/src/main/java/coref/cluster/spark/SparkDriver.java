@@ -142,8 +142,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       throw new InterruptedIOException("Stopped while waiting for executors");
     }
     stageFailed = false;
-    Locality locality =
-        new Locality(executors, placement.get(), slowNodes.nodes(), slowNodes::cost);
+    Locality locality = new Locality(executors, placement.get(), slowNodes.nodes());
     return new Attempt(
         new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts).toJavaRDD(), locality::of),
         locality);

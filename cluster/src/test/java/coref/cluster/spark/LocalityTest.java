@@ -2,7 +2,6 @@ package coref.cluster.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.placement.Placement;
 import coref.inference.stage.Tally;
 import coref.spark.TaskReport;
 import java.time.Duration;
@@ -55,8 +54,7 @@ final class LocalityTest {
 
   @Test
   void aSlowHolderGoesBeforeOneThatHasJustLostItsExecutor() {
-    Locality epoch =
-        new Locality(executors, SparkRig.placement(NODES, NODES), List.of("node_1"), node -> 1);
+    Locality epoch = new Locality(executors, SparkRig.placement(NODES, NODES), List.of("node_1"));
     executors.remove("0");
     start("4", 0);
     assertThat(epoch.of(0)).containsExactly("executor_host1_1");
@@ -92,23 +90,6 @@ final class LocalityTest {
   }
 
   @Test
-  void aNodeThatIsTwiceAsSlowRunsFewerShardsUntilItRecovers() {
-    observe(11, 10, 10, 10);
-    assertThat(shardsOfFirstNode()).isEqualTo(4);
-    IntStream.range(0, 5).forEach(stage -> observe(20, 10, 10, 10));
-    assertThat(slow.nodes()).isEmpty();
-    assertThat(shardsOfFirstNode()).isEqualTo(2);
-    IntStream.range(0, 5).forEach(stage -> observe(10, 10, 10, 10));
-    assertThat(shardsOfFirstNode()).isEqualTo(4);
-  }
-
-  private long shardsOfFirstNode() {
-    Placement placement = SparkRig.placement(NODES, 4 * NODES);
-    Locality epoch = new Locality(executors, placement, List.of(), n -> slow.cost(n.substring(5)));
-    return IntStream.range(0, 4 * NODES).filter(s -> epoch.of(s).get(0).endsWith("_0")).count();
-  }
-
-  @Test
   void anExecutorsSilenceCountsUntilSparkRemovesIt() {
     clock.set(Duration.ofSeconds(40).toNanos());
     List.of("0", "1", "2", "driver").forEach(executors::heard);
@@ -141,6 +122,6 @@ final class LocalityTest {
   }
 
   private Locality newEpoch() {
-    return new Locality(executors, SparkRig.placement(NODES, 3 * NODES), List.of(), node -> 1);
+    return new Locality(executors, SparkRig.placement(NODES, 3 * NODES), List.of());
   }
 }
