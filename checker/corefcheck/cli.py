@@ -20,7 +20,7 @@ from .clients.workload import Load
 from .faults import catalogue, schedule
 from .record import Record
 from .testbed import sandbox
-from .testbed.cluster import BACKLOG
+from .testbed.cluster import BACKLOG, MEMORY_MB
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -67,6 +67,7 @@ def _parser():
         "--faults", type=int, help="draws this many from the kinds; else each is injected once, in order"
     )
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
+    local.add_argument("--memory", type=int, default=MEMORY_MB, help="of each node, in MB")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
     local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-under-kills")
@@ -118,7 +119,8 @@ def _local(arguments):
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    options = {"backlog": arguments.backlog, "settings": arguments.set, "failing_name": arguments.failing_name}
+    options = {name: getattr(arguments, name) for name in ("memory", "backlog", "failing_name")}
+    options["settings"] = arguments.set
     if arguments.old_coref and plan[:1] == ["upgrade-under-kills"]:
         options["old_coref"] = [str(arguments.old_coref.resolve())]
     return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, **options)

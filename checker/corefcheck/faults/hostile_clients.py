@@ -7,7 +7,6 @@ import threading
 import time
 
 from ..clients import query_flood
-from ..testbed.cluster import MEMORY_MB
 from ..waiting import spawn
 from .operations import REFIT_IN_STEPS, ask_for_refit, expect_no_refit, grow
 from .storage import nearly_full
@@ -38,7 +37,7 @@ def overload(injector):
     )
     record.probe("checker", times >= 10, f"the overload is tenfold ({times:.0f})")
     record.probe("overload", 429 in statuses, "an overload gets 429s")
-    record.probe("overload", peak <= MEMORY_MB, f"a node stays within its {MEMORY_MB} MB ({peak})")
+    record.probe("overload", peak <= cluster.memory, f"a node stays within its {cluster.memory} MB ({peak})")
 
 
 def overload_on_nearly_full_disks(injector):

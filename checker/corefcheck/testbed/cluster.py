@@ -24,7 +24,7 @@ BACKLOG = 1000
 class Cluster:
     distributed = True
 
-    def __init__(self, coref, folder, size, sandboxed, backlog, settings, old_coref=None, failing_name=None):
+    def __init__(self, coref, folder, size, sandboxed, memory, backlog, settings, old_coref=None, failing_name=None):
         """With `old_coref`, that version runs until `upgrade`. Mentions of `failing_name` make a stage throw."""
         self.coref = old_coref or coref
         self.newer = coref if old_coref else None
@@ -36,6 +36,7 @@ class Cluster:
         self.token = hmac.new(self.secret.encode(), b"token/admin", hashlib.sha256).hexdigest()
         self.size = size
         self.shards = 2 * size
+        self.memory = memory
         self.backlog = backlog
         self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
         self._numbers = itertools.count(1)
@@ -155,7 +156,7 @@ class Cluster:
             "--secret-file": self.folder / "secret",
             "--shards": self.shards,
             "--cores": 1,
-            "--memory": MEMORY_MB,
+            "--memory": self.memory,
         }
         settings = [word for setting in self.settings for word in ("--set", setting)]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
