@@ -36,6 +36,9 @@ Day 2 is left out (40.5 and 89.0 s): on stock Spark it waited for an epoch of th
 We made a mistake in this run. The tiny days had 5,731 ids that the large days lack, so the service rightly held that many more mentions than the scripts expected. Each day was therefore timed until a snapshot held it,
 settled or not, and **the slow node's script ended as soon as it began**, on both engines.
 
+A second try was too small, and ran out of machine time. We had expected a base of 4 million and days of 3.84 million (seed 161, eight clients) to take half as long as the above. On stock Spark, from cold,
+the base took 234 s and the first day 110. The second day had not settled after 167 s, when we had to stop: before the slow day, and before the shifts' turn. At this size a smaller corpus saves hardly any time.
+
 **8 nodes** (`5a30c39`; the same machines in turn, alone on their network with one client; a base of 800,000, seed 151).
 
     bench/ladder/client HOSTS --mentions 800000 --seed 151 --no-verify --queries 80 --day-mentions 400000 --days 2
