@@ -12,16 +12,18 @@
     </license>
   </licenses>
 
-  <!-- A module may depend only on those above it: ModuleDependenciesTest says so. -->
+  <!-- A module may depend only on those above it: ArchitectureTest says so. -->
   <modules>
     <module>model</module>
     <module>inference</module>
     <module>spark</module>
     <module>store</module>
+    <module>query</module>
+    <module>distributor</module>
     <module>cluster</module>
     <module>server</module>
-    <module>corpus</module>
     <module>batch</module>
+    <module>tools</module>
     <module>cli</module>
   </modules>
 

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-corpus</artifactId>
+      <artifactId>coref-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-store</artifactId>
+      <artifactId>coref-distributor</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

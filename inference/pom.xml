@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>coref-inference</artifactId>
-  <description>The sampler, its moves, the hierarchy, placement and rounds.</description>
+  <description>The search: moves, sub-entities, super-entities, and the stages of an epoch.</description>
 
   <dependencies>
     <dependency>

@@ -20,7 +20,7 @@ paper: it uses the same core, and needs a second way to publish.
 A layer is merged once those above it are *ratio* times its size; a low ratio is much like levelled
 compaction. Slices are merged in full while more than *garbage* of the bytes is of no use.
 
-    java -cp 'store/target/test-classes:cli/target/jars/*' coref.store.epoch.CompactionBench empty RATIO GARBAGE 1
+    java -cp 'distributor/target/test-classes:store/target/test-classes:cli/target/jars/*' coref.distributor.CompactionBench empty RATIO GARBAGE 1
 
 This is the real code on synthetic rows, at a sixteenth of the size: a base of 3 million mentions in 15
 epochs, ten days of 3%, and 2,000 paced epochs of 750. The figures are counts, and the same on any

@@ -80,7 +80,7 @@ replays them through the real compactor and collector, and adds up four such sha
 shuffle files (4 KB a mention of the epoch), 0.2 GiB of journals and indexes, and the holes in bookies'
 files (up to 15%). It does not shrink epochs as the disk fills. By the end the node has 3.4 million mentions.
 
-    cp='store/target/test-classes:cli/target/jars/*'
+    cp='distributor/target/test-classes:store/target/test-classes:cli/target/jars/*'
     java -cp "$cp" coref.store.epoch.RecordWrites corpus/base.ndjson writes empty
     java -cp "$cp" coref.store.epoch.DiskBench writes empty2 2 8 2.5 0.25
 

@@ -11,7 +11,7 @@ Hardware: a 32-core AMD EPYC VM, busy with other work, all files in the page cac
 We recorded each epoch's writes on a shard of 700,000 mentions, and replayed them through the compactor with a throwaway loop and a simulated disk.
 
     coref generate --mentions 1400000 --days 20 --seed 412 --out corpus
-    java -cp 'store/target/test-classes:cli/target/jars/*' coref.store.epoch.DayBench store 100000 corpus/base.ndjson corpus/day{1..20}.ndjson
+    java -cp 'distributor/target/test-classes:store/target/test-classes:cli/target/jars/*' coref.distributor.DayBench store 100000 corpus/base.ndjson corpus/day{1..20}.ndjson
 
 Bytes of one copy, with the rows of `962b518`. *Written* is for a new mention of days 6 to 20, and *at rest* for a stored mention after the last day. The live rows took 358.
 

@@ -27,9 +27,9 @@ Ten days of 3% on two shards of 600,000 mentions, in one process, all in the pag
 with other work; CPU time from async-profiler, one run each:
 
     coref generate --mentions 1200000 --out corpus
-    cp='store/target/test-classes:cli/target/jars/*'
-    java -cp "$cp" coref.store.epoch.DayBench store 100000 corpus/base.ndjson
-    java -cp "$cp" coref.store.epoch.DayBench store 200000 corpus/day{1..10}.ndjson
+    cp='distributor/target/test-classes:store/target/test-classes:cli/target/jars/*'
+    java -cp "$cp" coref.distributor.DayBench store 100000 corpus/base.ndjson
+    java -cp "$cp" coref.distributor.DayBench store 200000 corpus/day{1..10}.ndjson
 
 | µs a new mention | all tasks | in reads of files |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ have exactly one owner in a round, yet be found by its id for years.
 ## What we chose
 
 Every piece of state is a row in a table from a 63-bit key to bytes. A stage is a function of one
-shard's rows and messages. That is the whole interface (`coref.inference.stage`): the store needs one
+shard's rows and messages. That is the whole interface (`coref.inference.dataflow`): the store needs one
 file format, and knows nothing of entities.
 
 **An entity's home is the shard of its id, for life.** It leaves only as a visitor, for one round,

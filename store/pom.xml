@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>coref-store</artifactId>
-  <description>The log, segments, epochs and snapshots, on local files.</description>
+  <description>The ingest log, segments and snapshots, and their storage on local files.</description>
 
   <dependencies>
     <dependency>

@@ -1,36 +1,40 @@
-package coref.store.epoch;
+package coref.distributor;
 
 import com.sun.management.OperatingSystemMXBean;
-import coref.corpus.Corpus;
-import coref.corpus.Planted;
-import coref.corpus.Profile;
-import coref.corpus.Recipe;
-import coref.inference.rows.Assignment;
-import coref.inference.rows.Change;
-import coref.inference.rows.Ids;
-import coref.inference.rows.Lookup;
-import coref.inference.rows.Resolution;
-import coref.inference.rows.Tables;
-import coref.inference.stage.Pipeline;
-import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Table;
-import coref.inference.stage.Tally;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
-import coref.model.Mention;
-import coref.store.Cut;
-import coref.store.EpochReport;
-import coref.store.Manifest;
-import coref.store.answers.Directory;
-import coref.store.answers.NameQuery;
-import coref.store.answers.Pass;
-import coref.store.answers.ShardAnswers;
-import coref.store.answers.SnapshotReader;
+import coref.inference.dataflow.Pipeline;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Tally;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.Change;
+import coref.inference.schema.Ids;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Tables;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.query.NameQuery;
+import coref.query.SnapshotReader;
+import coref.query.index.Directory;
+import coref.query.index.Pass;
+import coref.query.shard.ShardAnswers;
 import coref.store.compaction.Compactor;
 import coref.store.local.LocalStorage;
-import coref.store.segment.SegmentFolder;
-import coref.store.segment.ShardView;
+import coref.store.log.Cut;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.PoolWorkers;
+import coref.store.worker.Site;
+import coref.store.worker.WriteSegments;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.Planted;
+import coref.tools.corpus.spec.Profile;
+import coref.tools.corpus.spec.Recipe;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -106,12 +110,16 @@ public final class DirectoryTrial {
         weighDelta(workers, to - from);
       }
       // So that only the directory is written.
-      workers.run((shard, mail, tally) -> List.of(Tables.MENTIONS, Tables.of(0).assignments()).forEach(shard::clear));
+      workers.run(
+          (shard, mail, tally) ->
+              List.of(Tables.MENTIONS, Tables.of(0).assignments()).forEach(shard::clear));
       long epoch = manifest.epoch() + 1;
       start = cpuNanos();
       Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
       totals.add("writing", cpuNanos() - start);
-      totals.add("written", written.get(WriteSegments.DELTA_BYTES) + written.get(WriteSegments.COMPACTED_BYTES));
+      totals.add(
+          "written",
+          written.get(WriteSegments.DELTA_BYTES) + written.get(WriteSegments.COMPACTED_BYTES));
       totals.add("mentions", to - from);
       var stacks = WriteSegments.stacks(written);
       manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
@@ -125,29 +133,46 @@ public final class DirectoryTrial {
 
   private void summarize(String label) {
     double mentions = totals.get("mentions");
-    System.out.printf("%s, for each mention: %.1f us of CPU in the stages and %.1f in writing; %.0f B of mail; %.0f B written%n", label,
-        totals.get("stages") / 1e3 / mentions, totals.get("writing") / 1e3 / mentions, totals.get("mail") / mentions, totals.get("written") / mentions);
+    System.out.printf(
+        "%s, for each mention: %.1f us of CPU in the stages and %.1f in writing; %.0f B of mail; %.0f B written%n",
+        label,
+        totals.get("stages") / 1e3 / mentions,
+        totals.get("writing") / 1e3 / mentions,
+        totals.get("mail") / mentions,
+        totals.get("written") / mentions);
     Map.copyOf(totals.sums()).forEach((name, sum) -> totals.add(name, -sum));
   }
 
   /** The rows that differ from the snapshot's. */
   private void weighDelta(EpochWorkers workers, long mentions) {
     for (Table table : tables()) {
-      Tally sums = workers.run((shard, mail, tally) -> shard.scan(table, (key, row) -> {
-        if (!Arrays.equals(row, views.get(shard.index()).get(table, key))) {
-          tally.add("rows", 1);
-          tally.add("bytes", row.length + 7);
-        }
-        return true;
-      }));
-      System.out.printf(" %s %.2f rows, %d B;", table.name(), (double) sums.get("rows") / mentions, sums.get("bytes") / mentions);
+      Tally sums =
+          workers.run(
+              (shard, mail, tally) ->
+                  shard.scan(
+                      table,
+                      (key, row) -> {
+                        if (!Arrays.equals(row, views.get(shard.index()).get(table, key))) {
+                          tally.add("rows", 1);
+                          tally.add("bytes", row.length + 7);
+                        }
+                        return true;
+                      }));
+      System.out.printf(
+          " %s %.2f rows, %d B;",
+          table.name(), (double) sums.get("rows") / mentions, sums.get("bytes") / mentions);
     }
     System.out.println();
   }
 
   private List<Table> tables() {
-    return views.stream().flatMap(view -> view.layers().stream()).flatMap(layer -> layer.tables().stream())
-        .filter(table -> table.id() >= 32).distinct().sorted(Comparator.comparingInt(Table::id)).toList();
+    return views.stream()
+        .flatMap(view -> view.layers().stream())
+        .flatMap(layer -> layer.tables().stream())
+        .filter(table -> table.id() >= 32)
+        .distinct()
+        .sorted(Comparator.comparingInt(Table::id))
+        .toList();
   }
 
   private static void assign(Shard shard, Planted planted) {
@@ -156,18 +181,30 @@ public final class DirectoryTrial {
       ByteWriter row = new ByteWriter();
       planted.mention().writeTo(row);
       shard.put(Tables.MENTIONS, handle, row.toBytes());
-      shard.put(Tables.of(0).assignments(), handle, new Assignment(entity(planted), Ids.NONE).toRow());
+      shard.put(
+          Tables.of(0).assignments(), handle, new Assignment(entity(planted), Ids.NONE).toRow());
       shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
     }
   }
 
-  /** As in the search, an entity's home is chosen by the long words of its first name, unless that is hot. */
+  /**
+   * As in the search, an entity's home is chosen by the long words of its first name, unless that
+   * is hot.
+   */
   private static void mint(Planted planted) {
-    IDS.computeIfAbsent(planted.entity(), entity -> {
-      long home = Arrays.stream(planted.mention().name().toLowerCase(Locale.ROOT).split("[ ,.]+"))
-          .filter(word -> !word.matches("[a-z]|mrs?|ms|dr|ltd|limited|inc|llc|gmbh")).mapToLong(Hashes::of).sum();
-      return Ids.mint(Sharding.key(Corpus.hasHotName(entity) ? Hashes.of(entity, 1) : home), entity, TAKEN::add);
-    });
+    IDS.computeIfAbsent(
+        planted.entity(),
+        entity -> {
+          long home =
+              Arrays.stream(planted.mention().name().toLowerCase(Locale.ROOT).split("[ ,.]+"))
+                  .filter(word -> !word.matches("[a-z]|mrs?|ms|dr|ltd|limited|inc|llc|gmbh"))
+                  .mapToLong(Hashes::of)
+                  .sum();
+          return Ids.mint(
+              Sharding.key(Corpus.hasHotName(entity) ? Hashes.of(entity, 1) : home),
+              entity,
+              TAKEN::add);
+        });
   }
 
   private static long entity(Planted planted) {
@@ -176,17 +213,37 @@ public final class DirectoryTrial {
 
   /** Copies each table into segments of its own, to weigh it. */
   private void disk(long mentions) {
-    long stored = manifest.segments().stream().flatMap(List::stream).map(segment -> Map.entry(segment.blob(), segment.bytes())).distinct().mapToLong(Map.Entry::getValue).sum();
+    long stored =
+        manifest.segments().stream()
+            .flatMap(List::stream)
+            .map(segment -> Map.entry(segment.blob(), segment.bytes()))
+            .distinct()
+            .mapToLong(Map.Entry::getValue)
+            .sum();
     System.out.printf("as it lies: %.1f bytes a mention; compacted:%n", (double) stored / mentions);
     for (Table table : tables()) {
       try (EpochWorkers workers = pool.begin(Manifest.empty(SHARDS, 0), 0)) {
-        long rows = workers.run((shard, mail, tally) -> views.get(shard.index()).scan(table, (key, row) -> {
-          shard.put(table, key, row);
-          tally.add("rows", 1);
-          return true;
-        })).get("rows");
-        long bytes = workers.run(new WriteSegments(1, Compactor.Limits.DEFAULT)).get(WriteSegments.DELTA_BYTES);
-        System.out.printf("%s: %.2f rows and %.1f bytes a mention%n", table.name(), (double) rows / mentions, (double) bytes / mentions);
+        long rows =
+            workers
+                .run(
+                    (shard, mail, tally) ->
+                        views
+                            .get(shard.index())
+                            .scan(
+                                table,
+                                (key, row) -> {
+                                  shard.put(table, key, row);
+                                  tally.add("rows", 1);
+                                  return true;
+                                }))
+                .get("rows");
+        long bytes =
+            workers
+                .run(new WriteSegments(1, Compactor.Limits.DEFAULT))
+                .get(WriteSegments.DELTA_BYTES);
+        System.out.printf(
+            "%s: %.2f rows and %.1f bytes a mention%n",
+            table.name(), (double) rows / mentions, (double) bytes / mentions);
       }
     }
   }
@@ -197,35 +254,65 @@ public final class DirectoryTrial {
     for (int i = 0; i < QUERIES; i++) {
       sample.add(corpus.mention(0, random.nextLong(corpus.size(0))));
     }
-    search("warm-up", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search(
+        "warm-up", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
     search("name", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10));
-    search("name and similar ones", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10, true));
-    search("name with a typo", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
-    search("name and attributes", sample.subList(0, 2000), m -> new NameQuery(m.name(), m.type(), m.attrs(), 10));
-    List<Planted> withCity = sample.stream().filter(planted -> planted.mention().attrs().containsKey("city")).limit(2000).toList();
-    search("name and city", withCity, m -> new NameQuery(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
-    search("hot name and city", withCity, m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
+    search(
+        "name and similar ones",
+        sample,
+        m -> new NameQuery(m.name(), m.type(), Map.of(), 10, true));
+    search(
+        "name with a typo",
+        sample,
+        m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search(
+        "name and attributes",
+        sample.subList(0, 2000),
+        m -> new NameQuery(m.name(), m.type(), m.attrs(), 10));
+    List<Planted> withCity =
+        sample.stream()
+            .filter(planted -> planted.mention().attrs().containsKey("city"))
+            .limit(2000)
+            .toList();
+    search(
+        "name and city",
+        withCity,
+        m -> new NameQuery(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
+    search(
+        "hot name and city",
+        withCity,
+        m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
     search("hot name", sample, m -> new NameQuery(Corpus.HOT_NAME, null, Map.of(), 10));
-    search("hot name, absent value", sample.subList(0, 100), m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
+    search(
+        "hot name, absent value",
+        sample.subList(0, 100),
+        m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
   }
 
   private static String mistyped(String name, Random random) {
     int at = random.nextInt(name.length());
-    return Character.isLetter(name.charAt(at)) ? name.substring(0, at) + 'x' + name.substring(at + 1) : name;
+    return Character.isLetter(name.charAt(at))
+        ? name.substring(0, at) + 'x' + name.substring(at + 1)
+        : name;
   }
 
-  private void search(String label, List<Planted> sample, Function<Mention, NameQuery> query) throws IOException {
+  private void search(String label, List<Planted> sample, Function<Mention, NameQuery> query)
+      throws IOException {
     List<Runnable> asked = new ArrayList<>();
-    SnapshotReader reader = new SnapshotReader(manifest, (epoch, shard, request) -> {
-      CompletableFuture<byte[]> reply = new CompletableFuture<>();
-      asked.add(() -> reply.complete(ShardAnswers.answer(views.get(shard), 0, request)));
-      return reply;
-    });
+    SnapshotReader reader =
+        new SnapshotReader(
+            manifest,
+            (epoch, shard, request) -> {
+              CompletableFuture<byte[]> reply = new CompletableFuture<>();
+              asked.add(() -> reply.complete(ShardAnswers.answer(views.get(shard), 0, request)));
+              return reply;
+            });
     double hops = 0, requests = 0, found = 0, missed = 0, shown = 0, scores = 0, sizes = 0;
     long reads = fileReads();
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     for (Planted planted : sample) {
-      CompletableFuture<List<SnapshotReader.Hit>> answer = reader.search(query.apply(planted.mention()));
+      CompletableFuture<List<SnapshotReader.Hit>> answer =
+          reader.search(query.apply(planted.mention()));
       for (; !asked.isEmpty(); hops++) {
         List<Runnable> hop = List.copyOf(asked);
         asked.clear();
@@ -245,9 +332,18 @@ public final class DirectoryTrial {
     }
     long nanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
     int n = sample.size();
-    System.out.printf("%s: %.0f us, %.1f hops, %.1f requests, %.1f file reads; %.2f hits of score %.2f and size %.2f; entity shown %.2f%%, missed with room %.2f%%%n",
-        label, nanos / 1e3 / n, hops / n, requests / n, (double) (fileReads() - reads) / n,
-        shown / n, scores / shown, Math.exp(sizes / shown), 100 * found / n, 100 * missed / n);
+    System.out.printf(
+        "%s: %.0f us, %.1f hops, %.1f requests, %.1f file reads; %.2f hits of score %.2f and size %.2f; entity shown %.2f%%, missed with room %.2f%%%n",
+        label,
+        nanos / 1e3 / n,
+        hops / n,
+        requests / n,
+        (double) (fileReads() - reads) / n,
+        shown / n,
+        scores / shown,
+        Math.exp(sizes / shown),
+        100 * found / n,
+        100 * missed / n);
   }
 
   /** Of this thread, on Linux. */
@@ -256,6 +352,7 @@ public final class DirectoryTrial {
   }
 
   private static long cpuNanos() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getProcessCpuTime();
   }
 }

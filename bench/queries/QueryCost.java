@@ -1,11 +1,11 @@
-package coref.cli.bench;
+package coref.tools.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.corpus.Corpus;
-import coref.corpus.Profile;
-import coref.corpus.Recipe;
 import coref.server.client.CorefClient;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.spec.Profile;
+import coref.tools.corpus.spec.Recipe;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -1,20 +1,20 @@
-import coref.corpus.Corpus;
-import coref.corpus.CorpusFolder;
-import coref.corpus.evaluation.DayEvaluation;
 import coref.inference.batch.FileSource;
 import coref.inference.batch.LocalFile;
 import coref.inference.batch.Resolver;
-import coref.inference.hierarchy.Part;
-import coref.inference.hierarchy.StoredEntity;
-import coref.inference.rounds.Counts;
-import coref.inference.rounds.Settings;
-import coref.inference.rounds.Source;
-import coref.inference.rows.Ids;
-import coref.inference.rows.Lookup;
-import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Table;
+import coref.inference.context.Counts;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.Ids;
+import coref.inference.schema.Lookup;
+import coref.inference.stages.admission.Source;
+import coref.inference.subentities.Part;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.CorpusFolder;
+import coref.tools.evaluation.DayEvaluation;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.management.ManagementFactory;
@@ -29,9 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** See the script beside this file. */
 public final class SearchTrial {
@@ -62,7 +62,9 @@ public final class SearchTrial {
     int shards = Math.max(1, Integer.parseInt(args[3]));
     Settings standard = Settings.STANDARD;
     Settings settings =
-        unsplit ? new Settings(0, standard.tactics(), Settings.Placement.RANDOM, 0, 1, 0) : standard;
+        unsplit
+            ? new Settings(0, standard.tactics(), Settings.Placement.RANDOM, 0, 1, 0)
+            : standard;
     Corpus corpus = CorpusFolder.read(folder);
     try (Resolver resolver = new Resolver(shards, 4, settings, null)) {
       SearchTrial trial = new SearchTrial(resolver, corpus, shards);
@@ -88,7 +90,9 @@ public final class SearchTrial {
 
   private static Source days(Path folder, int first, int last) {
     return new FileSource(
-        IntStream.rangeClosed(first, last).mapToObj(day -> LocalFile.of(CorpusFolder.file(folder, day))).toList());
+        IntStream.rangeClosed(first, last)
+            .mapToObj(day -> LocalFile.of(CorpusFolder.file(folder, day)))
+            .toList());
   }
 
   private Stage metered(Stage stage) {
@@ -172,10 +176,12 @@ public final class SearchTrial {
       }
     }
     long mentions = resolver.resolution().mentions();
-    lost.forEach((cause, sum) -> System.out.printf("recall lost %.4f: %s%n", sum / mentions, cause));
+    lost.forEach(
+        (cause, sum) -> System.out.printf("recall lost %.4f: %s%n", sum / mentions, cause));
   }
 
-  private static String cause(StoredEntity largest, StoredEntity piece, Long2IntOpenHashMap holders) {
+  private static String cause(
+      StoredEntity largest, StoredEntity piece, Long2IntOpenHashMap holders) {
     if (largest.summary().gain(piece.summary()) <= 0) {
       return "the model keeps them apart";
     }

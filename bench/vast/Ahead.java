@@ -1,19 +1,19 @@
-import coref.corpus.Corpus;
-import coref.corpus.Planted;
-import coref.corpus.Profile;
-import coref.corpus.Recipe;
 import coref.inference.batch.Resolver;
-import coref.inference.rounds.Fitting;
-import coref.inference.rounds.Settings;
-import coref.inference.rounds.Trial;
-import coref.model.Hashes;
-import coref.model.Mention;
+import coref.inference.context.Settings;
+import coref.inference.stages.fitting.Fitting;
+import coref.inference.stages.fitting.Trial;
 import coref.model.Model;
 import coref.model.Sample;
 import coref.model.SampleBySource;
 import coref.model.Sources;
+import coref.model.codec.Hashes;
 import coref.model.features.Name;
 import coref.model.features.Words;
+import coref.model.mentions.Mention;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.Planted;
+import coref.tools.corpus.spec.Profile;
+import coref.tools.corpus.spec.Recipe;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What a load loses by keeping the model of its first epoch, made for so many times that epoch.
- * It resolves some whole clans, and all entities that three days join or split.
+ * What a load loses by keeping the model of its first epoch, made for so many times that epoch. It
+ * resolves some whole clans, and all entities that three days join or split.
  *
  * <pre>java -cp 'cli/target/jars/*' bench/vast/Ahead.java EPOCHS TIMES...</pre>
  */
@@ -61,18 +61,28 @@ public final class Ahead {
       corpus.forEachEntity(day, revised::add);
     }
     revised.removeIf(entity -> !Corpus.isRevised(entity));
-    List<byte[]> parts = IntStream.range(0, epochs + DAYS).parallel().mapToObj(part -> {
-      int day = Math.max(0, part - epochs + 1);
-      long from = day == 0 ? part * EPOCH : 0;
-      Sample sample = new Sample(1);
-      corpus.forEach(day, from, day == 0 ? from + EPOCH : corpus.size(day), planted -> {
-        sample.offer(planted.mention());
-        if (isRevised(planted) || clan(planted.mention()) % (epochs * EPOCH / IN_CLANS) == 0) {
-          kept.add(planted);
-        }
-      });
-      return sample.toBytes();
-    }).toList();
+    List<byte[]> parts =
+        IntStream.range(0, epochs + DAYS)
+            .parallel()
+            .mapToObj(
+                part -> {
+                  int day = Math.max(0, part - epochs + 1);
+                  long from = day == 0 ? part * EPOCH : 0;
+                  Sample sample = new Sample(1);
+                  corpus.forEach(
+                      day,
+                      from,
+                      day == 0 ? from + EPOCH : corpus.size(day),
+                      planted -> {
+                        sample.offer(planted.mention());
+                        if (isRevised(planted)
+                            || clan(planted.mention()) % (epochs * EPOCH / IN_CLANS) == 0) {
+                          kept.add(planted);
+                        }
+                      });
+                  return sample.toBytes();
+                })
+            .toList();
     kept.sort(Comparator.comparing(planted -> planted.mention().id()));
     return parts;
   }
@@ -80,11 +90,12 @@ public final class Ahead {
   private void print(String name, Model model, Sample whole) {
     Map<String, Long> found = new HashMap<>();
     try (Resolver resolver = new Resolver(16, 4, Settings.STANDARD, model)) {
-      resolver.resolve((part, parts, consumer) -> {
-        for (int i = part; i < kept.size(); i += parts) {
-          consumer.accept(kept.get(i).mention());
-        }
-      });
+      resolver.resolve(
+          (part, parts, consumer) -> {
+            for (int i = part; i < kept.size(); i += parts) {
+              consumer.accept(kept.get(i).mention());
+            }
+          });
       resolver.forEachAssignment(found::put);
     }
     Function<Planted, Long> entity = planted -> found.get(planted.mention().id());
@@ -102,13 +113,17 @@ public final class Ahead {
     Function<Planted, Double> predicted = sizes(found);
     Function<Planted, Double> truth = sizes(Planted::entity);
     List<Planted> some = kept.stream().filter(slice).toList();
-    double precision = some.stream().mapToDouble(m -> both.apply(m) / predicted.apply(m)).sum() / some.size();
-    double recall = some.stream().mapToDouble(m -> both.apply(m) / truth.apply(m)).sum() / some.size();
-    return "%.4f %.4f %.4f".formatted(precision, recall, 2 * precision * recall / (precision + recall));
+    double precision =
+        some.stream().mapToDouble(m -> both.apply(m) / predicted.apply(m)).sum() / some.size();
+    double recall =
+        some.stream().mapToDouble(m -> both.apply(m) / truth.apply(m)).sum() / some.size();
+    return "%.4f %.4f %.4f"
+        .formatted(precision, recall, 2 * precision * recall / (precision + recall));
   }
 
   private Function<Planted, Double> sizes(Function<Planted, ?> group) {
-    Map<Object, Long> sizes = kept.stream().collect(Collectors.groupingBy(group, Collectors.counting()));
+    Map<Object, Long> sizes =
+        kept.stream().collect(Collectors.groupingBy(group, Collectors.counting()));
     return planted -> (double) sizes.get(group.apply(planted));
   }
 

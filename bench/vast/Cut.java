@@ -1,16 +1,16 @@
-import coref.corpus.Corpus;
-import coref.corpus.Planted;
-import coref.corpus.Profile;
-import coref.corpus.Recipe;
-import coref.corpus.world.Company;
-import coref.corpus.world.Person;
-import coref.corpus.world.PersonName;
-import coref.corpus.world.TrueEntity;
-import coref.corpus.world.Years;
-import coref.model.Hashes;
-import coref.model.Mention;
-import coref.model.MentionJson;
+import coref.model.codec.Hashes;
 import coref.model.features.Words;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.Planted;
+import coref.tools.corpus.spec.Profile;
+import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.world.Company;
+import coref.tools.corpus.world.Person;
+import coref.tools.corpus.world.PersonName;
+import coref.tools.corpus.world.TrueEntity;
+import coref.tools.corpus.world.Years;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -22,16 +22,19 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Cuts out of a corpus all true entities of some family names and first words of companies, so
- * that every key with such a word is as crowded as in the whole. Only their mentions are written,
- * which is what makes a billion affordable. Some whole circles go to a second file, to fit on.
+ * Cuts out of a corpus all true entities of some family names and first words of companies, so that
+ * every key with such a word is as crowded as in the whole. Only their mentions are written, which
+ * is what makes a billion affordable. Some whole circles go to a second file, to fit on.
  */
 public final class Cut {
   private static final long FITTED = 4_000_000;
   private static final int BATCHES = 32;
   private static final int TASKS = 64;
 
-  /** FOLDER MENTIONS K HOT_NAME_SHARE. With a hot name, that is all that is cut out; and with a K of 0, one pair of initials. */
+  /**
+   * FOLDER MENTIONS K HOT_NAME_SHARE. With a hot name, that is all that is cut out; and with a K of
+   * 0, one pair of initials.
+   */
   public static void main(String[] args) throws IOException {
     Path folder = Files.createDirectories(Path.of(args[0]));
     long size = Long.parseLong(args[1]);
@@ -45,25 +48,39 @@ public final class Cut {
       for (int batch = 0; batch < BATCHES; batch++) {
         long from = size * batch / BATCHES;
         long to = size * (batch + 1) / BATCHES;
-        Predicate<TrueEntity> isCut = party ->
-            hot > 0 ? Corpus.hasHotName(party.id()) : oneIn == 0 ? hasInitials(party, "DK") : word(party) % oneIn == 0;
+        Predicate<TrueEntity> isCut =
+            party ->
+                hot > 0
+                    ? Corpus.hasHotName(party.id())
+                    : oneIn == 0 ? hasInitials(party, "DK") : word(party) % oneIn == 0;
         for (Planted planted : find(corpus, from, to, isCut)) {
           write(planted.mention(), mentions);
           truth.print(planted.mention().id() + "\t" + planted.entity() + "\n");
         }
-        Predicate<TrueEntity> isFitted = party -> Hashes.of(party.circle().company(0).id(), 1) % fittedOneIn == 0;
+        Predicate<TrueEntity> isFitted =
+            party -> Hashes.of(party.circle().company(0).id(), 1) % fittedOneIn == 0;
         find(corpus, from, to, isFitted).forEach(planted -> write(planted.mention(), fitted));
       }
     }
     Files.writeString(folder.resolve("times"), Long.toString(fittedOneIn));
   }
 
-  private static List<Planted> find(Corpus corpus, long from, long to, Predicate<TrueEntity> wanted) {
-    return IntStream.range(0, TASKS).parallel().mapToObj(task -> {
-      List<Planted> found = new ArrayList<>();
-      corpus.forEachOf(from + (to - from) * task / TASKS, from + (to - from) * (task + 1) / TASKS, wanted, found::add);
-      return found;
-    }).flatMap(List::stream).toList();
+  private static List<Planted> find(
+      Corpus corpus, long from, long to, Predicate<TrueEntity> wanted) {
+    return IntStream.range(0, TASKS)
+        .parallel()
+        .mapToObj(
+            task -> {
+              List<Planted> found = new ArrayList<>();
+              corpus.forEachOf(
+                  from + (to - from) * task / TASKS,
+                  from + (to - from) * (task + 1) / TASKS,
+                  wanted,
+                  found::add);
+              return found;
+            })
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static boolean hasInitials(TrueEntity party, String pair) {
@@ -76,9 +93,10 @@ public final class Cut {
   }
 
   private static long word(TrueEntity party) {
-    String name = party instanceof Person person
-        ? person.name(Years.FIRST_DAY).family().usual()
-        : ((Company) party).name(Years.FIRST_DAY).brand().usual();
+    String name =
+        party instanceof Person person
+            ? person.name(Years.FIRST_DAY).family().usual()
+            : ((Company) party).name(Years.FIRST_DAY).brand().usual();
     StringBuilder word = new StringBuilder("x");
     for (int i = 0; i < name.length() && name.charAt(i) != ' '; i++) {
       char letter = Character.toLowerCase(name.charAt(i));

@@ -1,13 +1,18 @@
 package coref.batch;
 
+import coref.batch.options.ResolveOptions;
+import coref.batch.output.AssignmentFormat;
+import coref.batch.output.OutputFile;
+import coref.batch.output.Progress;
+import coref.batch.output.Report;
 import coref.batch.spark.SparkSubmit;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.inference.batch.Resolver;
-import coref.inference.rows.Ids;
-import coref.inference.rows.Resolution;
-import coref.model.BadInputException;
+import coref.inference.schema.Ids;
+import coref.inference.schema.Resolution;
 import coref.model.Model;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,7 +1,26 @@
 package coref.cli;
 
-import coref.batch.ExitCodes;
 import coref.batch.ResolveCommand;
+import coref.batch.options.ExitCodes;
+import coref.cli.client.ExportCommand;
+import coref.cli.client.IngestCommand;
+import coref.cli.client.QuarantineCommand;
+import coref.cli.client.RestoreCommand;
+import coref.cli.client.SalvageCommand;
+import coref.cli.client.SearchCommand;
+import coref.cli.client.StatusCommand;
+import coref.cli.client.TokenCommand;
+import coref.cli.client.VerifyCommand;
+import coref.cli.demo.DemoCommand;
+import coref.cli.service.ClusterCommand;
+import coref.cli.service.NodeCommand;
+import coref.cli.service.ServeCommand;
+import coref.cli.tools.AblateCommand;
+import coref.cli.tools.BenchCommand;
+import coref.cli.tools.EvaluateCommand;
+import coref.cli.tools.EvaluateSharesCommand;
+import coref.cli.tools.GenerateCommand;
+import coref.cli.tools.SearchLossCommand;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -1,2 +1,5 @@
-/** The commands. */
+/**
+ * The {@code coref} command. {@link Main} lists the subcommands, which only parse options and call
+ * the other modules.
+ */
 package coref.cli;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.corpus.evaluation.FileEvaluation;
-import coref.corpus.evaluation.Scores.Measure;
+import coref.tools.evaluation.FileEvaluation;
+import coref.tools.evaluation.Scores.Measure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

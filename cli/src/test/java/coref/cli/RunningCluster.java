@@ -3,9 +3,9 @@ package coref.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.node.Jvm;
 import coref.cluster.node.LocalCluster.Entry;
 import coref.cluster.node.LocalCluster.Listing;
+import coref.cluster.process.Jvm;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.URI;

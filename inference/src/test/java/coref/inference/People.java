@@ -1,11 +1,11 @@
 package coref.inference;
 
-import coref.inference.rounds.Fitting;
-import coref.inference.rounds.Source;
-import coref.model.Mention;
+import coref.inference.stages.admission.Source;
+import coref.inference.stages.fitting.Fitting;
 import coref.model.Model;
 import coref.model.Sample;
 import coref.model.Summary;
+import coref.model.mentions.Mention;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

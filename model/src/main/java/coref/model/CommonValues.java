@@ -1,7 +1,11 @@
 package coref.model;
 
-import coref.model.factors.Value;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Value;
 import coref.model.features.Features;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;

@@ -2,7 +2,11 @@ package coref.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import coref.model.factors.Ties;
+import coref.model.mentions.BadInputException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;

@@ -1,10 +1,15 @@
 package coref.model;
 
-import coref.model.factors.Marks;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Marks;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.fitting.Fit;
 import coref.model.fitting.Observation;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,5 +1,8 @@
 package coref.model;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Name;
@@ -9,6 +12,7 @@ import coref.model.fitting.NameVariants;
 import coref.model.fitting.Observation;
 import coref.model.fitting.Reservoir;
 import coref.model.fitting.WordCounts;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,8 @@
 package coref.model;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,8 +1,11 @@
 package coref.model;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.features.AttributeKeys;
 import coref.model.fitting.SourceFit;
 import coref.model.fitting.SourceProfile;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,19 +1,21 @@
 package coref.model;
 
+import coref.model.blocking.Keys;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
 import coref.model.factors.Circumstances;
 import coref.model.factors.Documents;
 import coref.model.factors.FieldValues;
-import coref.model.factors.FixedPoint;
-import coref.model.factors.Keys;
 import coref.model.factors.Signature;
 import coref.model.factors.Slot;
 import coref.model.factors.SourceCounts;
 import coref.model.factors.TextVector;
 import coref.model.factors.Ties;
 import coref.model.factors.Topics;
-import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Value;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.Arrays;
@@ -100,7 +102,10 @@ public final class Summary {
     return summary;
   }
 
-  /** Takes a {@linkplain Mention#placeholder placeholder}'s name away, and with it all keys. */
+  /**
+   * Takes a {@linkplain coref.model.mentions.Mention#placeholder placeholder}'s name away, and with
+   * it all keys.
+   */
   Summary blanked() {
     Arrays.fill(slots, null);
     return this;

@@ -1,11 +1,13 @@
 package coref.model;
 
-import coref.model.factors.Trait;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Value;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Words;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 

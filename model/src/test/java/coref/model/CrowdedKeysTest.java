@@ -3,6 +3,7 @@ package coref.model;
 import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;

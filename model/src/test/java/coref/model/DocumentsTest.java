@@ -2,7 +2,10 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.factors.FixedPoint;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

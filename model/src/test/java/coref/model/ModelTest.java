@@ -5,7 +5,10 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.model.factors.FixedPoint;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;

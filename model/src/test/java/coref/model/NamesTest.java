@@ -5,13 +5,14 @@ import static coref.model.Register.person;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.factors.FixedPoint;
-import coref.model.factors.Vocabulary;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.fitting.Fit;
 import coref.model.fitting.NameVariants;
 import coref.model.fitting.Observation;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,9 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Random households and their firms, with typos and gaps, and a plain search to fit with. */
-final class Register {
+public final class Register {
   private static final List<String> GIVEN =
       List.of(
           "John", "Mary", "David", "Susan", "Peter", "Helen", "Robert", "Laura", "Paul", "Grace");
@@ -26,7 +29,7 @@ final class Register {
   }
 
   /** A new seed for each run, unless -Dseed gives one. */
-  static long seed() {
+  public static long seed() {
     long seed = Long.getLong("seed", new Random().nextLong());
     System.out.println("Repeat with -Dseed=" + seed);
     return seed;

@@ -2,6 +2,8 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

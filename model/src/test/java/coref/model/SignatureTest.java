@@ -5,6 +5,7 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.factors.Signature;
+import coref.model.mentions.Mention;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

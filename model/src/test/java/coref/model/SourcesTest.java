@@ -3,7 +3,8 @@ package coref.model;
 import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.factors.FixedPoint;
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -5,8 +5,11 @@ import static coref.model.Register.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import coref.model.factors.FixedPoint;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.FixedPoint;
 import coref.model.factors.Ties;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

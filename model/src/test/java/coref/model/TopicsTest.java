@@ -2,7 +2,9 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.codec.ByteReader;
 import coref.model.factors.Ties;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package coref.spark;
 
-import coref.inference.stage.Packet;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.inference.dataflow.Packet;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;

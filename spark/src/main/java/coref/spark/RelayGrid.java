@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.stage.Packet;
+import coref.inference.dataflow.Packet;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package coref.spark;
 
-import coref.inference.stage.Packet;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;

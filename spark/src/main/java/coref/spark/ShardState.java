@@ -1,7 +1,7 @@
 package coref.spark;
 
-import coref.inference.stage.Packet;
-import coref.inference.stage.Stage;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Stage;
 import java.io.IOException;
 import java.util.List;
 

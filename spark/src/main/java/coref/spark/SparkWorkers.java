@@ -2,11 +2,11 @@ package coref.spark;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import coref.inference.stage.Packet;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Tally;
-import coref.inference.stage.Workers;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Workers;
 import coref.spark.ShuffleLayout.Route;
 import java.io.Serializable;
 import java.security.SecureRandom;

@@ -1,8 +1,8 @@
 package coref.spark;
 
-import coref.inference.stage.Packet;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
 import coref.spark.ShuffleLayout.Route;
 import java.io.IOException;
 import java.util.Iterator;

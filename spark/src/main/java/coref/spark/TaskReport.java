@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.Tally;
 import java.io.Serializable;
 
 /**

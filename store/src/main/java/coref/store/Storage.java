@@ -1,5 +1,8 @@
 package coref.store;
 
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

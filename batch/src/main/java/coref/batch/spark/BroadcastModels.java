@@ -1,6 +1,6 @@
 package coref.batch.spark;
 
-import coref.inference.rounds.Models;
+import coref.inference.context.Models;
 import coref.model.Model;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package coref.batch.spark;
 
-import coref.batch.OutputFile;
+import coref.batch.output.OutputFile;
 import coref.inference.batch.InputFile;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,16 +1,16 @@
 package coref.batch.spark;
 
-import coref.inference.stage.BatchWorkers;
-import coref.inference.stage.Packet;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.BatchWorkers;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
 import coref.spark.ShardRunner;
 import coref.spark.ShardState;
 import coref.spark.SparkWorkers;
-import coref.store.epoch.DropScratchTables;
-import coref.store.epoch.ShardTask;
-import coref.store.epoch.Writes;
+import coref.store.worker.DropScratchTables;
+import coref.store.worker.ShardTask;
+import coref.store.worker.Writes;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;

@@ -1,13 +1,13 @@
 package coref.batch.spark;
 
-import coref.batch.InputOptions;
+import coref.batch.options.InputOptions;
 import coref.batch.tables.IdCollisions;
 import coref.inference.batch.FileSource;
 import coref.inference.batch.InputFile;
-import coref.inference.rounds.Source;
-import coref.model.Hashes;
-import coref.model.Mention;
-import coref.model.MentionJson;
+import coref.inference.stages.admission.Source;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;

@@ -1,13 +1,13 @@
 package coref.batch.spark;
 
-import coref.batch.AssignmentFormat;
+import coref.batch.output.AssignmentFormat;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.BatchJob;
-import coref.inference.rows.Ids;
-import coref.inference.rows.Lookup;
-import coref.inference.rows.Resolution;
-import coref.inference.rows.Tables;
-import coref.model.Mention;
+import coref.inference.schema.Ids;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Tables;
+import coref.model.mentions.Mention;
 import coref.spark.ShardState;
 import java.io.BufferedReader;
 import java.io.IOException;

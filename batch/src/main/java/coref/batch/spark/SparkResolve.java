@@ -1,17 +1,17 @@
 package coref.batch.spark;
 
-import coref.batch.AssignmentFormat;
-import coref.batch.ExitCodes;
-import coref.batch.Progress;
-import coref.batch.Report;
-import coref.batch.ResolveOptions;
+import coref.batch.options.ExitCodes;
+import coref.batch.options.ResolveOptions;
+import coref.batch.output.AssignmentFormat;
+import coref.batch.output.Progress;
+import coref.batch.output.Report;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.BatchJob;
 import coref.inference.batch.FileSource;
 import coref.inference.batch.InputFile;
-import coref.inference.rows.Resolution;
-import coref.model.BadInputException;
+import coref.inference.schema.Resolution;
 import coref.model.Model;
+import coref.model.mentions.BadInputException;
 import coref.spark.StageFailedException;
 import java.io.IOException;
 import java.io.PrintWriter;

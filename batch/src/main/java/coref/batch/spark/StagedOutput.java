@@ -1,9 +1,9 @@
 package coref.batch.spark;
 
-import coref.batch.OutputFile;
+import coref.batch.output.OutputFile;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.InputFile;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;

@@ -1,5 +1,5 @@
 /**
- * The batch job on the user's Spark. Begin at {@link coref.batch.spark.SparkResolve}, the main
- * class of the jar for {@code spark-submit}.
+ * The batch job on the user's Spark. Begin at {@link SparkResolve}, the main class of the jar for
+ * {@code spark-submit}.
  */
 package coref.batch.spark;

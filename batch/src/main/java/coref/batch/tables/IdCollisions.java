@@ -1,8 +1,8 @@
 package coref.batch.tables;
 
-import coref.model.ByteWriter;
-import coref.model.Hashes;
-import coref.model.Mention;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;

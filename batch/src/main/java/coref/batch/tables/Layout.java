@@ -3,9 +3,9 @@ package coref.batch.tables;
 import static coref.model.features.AttributeKeys.snakeCase;
 import static java.util.stream.Collectors.joining;
 
-import coref.model.BadInputException;
-import coref.model.Mention;
-import coref.model.MentionJson;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package coref.batch.tables;
 
-import coref.model.Mention;
+import coref.model.mentions.Mention;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package coref.batch.tables;
 
 import coref.inference.batch.InputFile;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

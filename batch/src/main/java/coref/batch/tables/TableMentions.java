@@ -1,10 +1,10 @@
 package coref.batch.tables;
 
 import coref.inference.batch.InputFile;
-import coref.model.BadInputException;
-import coref.model.Lines;
-import coref.model.Mention;
-import coref.model.MentionJson;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Lines;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,7 +2,7 @@ package coref.batch.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.Mention;
+import coref.model.mentions.Mention;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

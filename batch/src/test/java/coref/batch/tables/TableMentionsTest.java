@@ -1,7 +1,7 @@
 package coref.batch.tables;
 
-import static coref.model.Mention.Type.COMPANY;
-import static coref.model.Mention.Type.PERSON;
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import coref.inference.batch.LocalFile;
-import coref.model.BadInputException;
-import coref.model.Mention;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;

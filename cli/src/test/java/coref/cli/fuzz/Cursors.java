@@ -3,8 +3,8 @@ package coref.cli.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.BadInputException;
-import coref.store.answers.Cursor;
+import coref.model.mentions.BadInputException;
+import coref.query.results.Cursor;
 import java.util.List;
 
 final class Cursors implements Fuzzed {

@@ -3,10 +3,10 @@ package coref.cli.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Mention;
 import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

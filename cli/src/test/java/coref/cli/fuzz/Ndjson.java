@@ -2,12 +2,12 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.BadInputException;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Lines;
-import coref.model.Mention;
-import coref.model.MentionJson;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Lines;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;

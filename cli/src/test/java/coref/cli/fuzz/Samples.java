@@ -1,11 +1,11 @@
 package coref.cli.fuzz;
 
-import static coref.model.Mention.Type.COMPANY;
-import static coref.model.Mention.Type.PERSON;
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
 
-import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Sample;
+import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

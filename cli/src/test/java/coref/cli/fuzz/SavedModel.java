@@ -2,10 +2,10 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.BadInputException;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
 import coref.model.Model;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.BadInputException;
 import java.util.Arrays;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import coref.batch.tables.Mapping;
 import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentions;
 import coref.inference.batch.LocalFile;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,11 @@ package coref.cluster.bookkeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Sets;
-import coref.cluster.node.Address;
-import coref.cluster.node.Port;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.config.Address;
+import coref.cluster.config.Port;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -68,7 +71,7 @@ public final class LedgerCensus {
     return answered;
   }
 
-  void setRefilling(Address node, boolean refilling) throws IOException {
+  public void setRefilling(Address node, boolean refilling) throws IOException {
     String znode = REFILLING + "/" + node;
     ZooKeepers.call(
         () -> {
@@ -95,14 +98,14 @@ public final class LedgerCensus {
     return registry().getWritableBookies().thenApply(Versioned::getValue);
   }
 
-  Set<BookieId> bookiesUp() throws IOException {
+  public Set<BookieId> bookiesUp() throws IOException {
     Set<BookieId> up = new HashSet<>(Ledgers.await(writable()));
     up.addAll(Ledgers.await(registry().getReadOnlyBookies()).getValue());
     return up;
   }
 
   /** A view of {@link #bookiesUp} that may lag. The client watches them anyway, so it is free. */
-  Supplier<Set<BookieId>> watchBookiesUp() {
+  public Supplier<Set<BookieId>> watchBookiesUp() {
     AtomicReference<Set<BookieId>> writable = new AtomicReference<>(Set.of());
     AtomicReference<Set<BookieId>> readOnly = new AtomicReference<>(Set.of());
     var unused = registry().watchWritableBookies(now -> writable.set(Set.copyOf(now.getValue())));
@@ -128,7 +131,7 @@ public final class LedgerCensus {
   }
 
   /** The metadata of those that still exist. */
-  List<LedgerMetadata> describe(List<Long> ids) throws IOException {
+  public List<LedgerMetadata> describe(List<Long> ids) throws IOException {
     return LedgerZnodes.describe(ledgers.zooKeeper(), ids);
   }
 
@@ -139,7 +142,7 @@ public final class LedgerCensus {
     return new Address(id.substring(0, colon), port - Port.BOOKIE.ordinal());
   }
 
-  static Set<BookieId> bookiesOf(LedgerMetadata ledger) {
+  public static Set<BookieId> bookiesOf(LedgerMetadata ledger) {
     Set<BookieId> bookies = new HashSet<>();
     ledger.getAllEnsembles().values().forEach(bookies::addAll);
     return bookies;

@@ -1,14 +1,16 @@
 package coref.cluster.bookkeeper;
 
-import static coref.cluster.bookkeeper.LedgerZnodes.BOOKIES;
-import static coref.cluster.bookkeeper.LedgerZnodes.ROOT;
-import static coref.cluster.node.NodeConfig.COPIES;
+import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
+import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
+import static coref.cluster.config.NodeConfig.COPIES;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.Ensembles;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.zookeeper.ZooKeepers;
@@ -59,7 +61,7 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
-  static final String METADATA_URI = "zk+null://unused" + ROOT;
+  public static final String METADATA_URI = "zk+null://unused" + ROOT;
 
   private static final int DELETE_AT_ONCE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
@@ -83,7 +85,7 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** With requests to ZooKeeper repeated for this long. */
-  static Ledgers connect(NodeConfig node, Duration patience) throws IOException {
+  public static Ledgers connect(NodeConfig node, Duration patience) throws IOException {
     RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, patience);
     try {
       return ZooKeepers.call(
@@ -109,7 +111,7 @@ public final class Ledgers implements AutoCloseable {
     }
   }
 
-  static void createIfAbsent(ZooKeeper zooKeeper, String path, byte[] data)
+  public static void createIfAbsent(ZooKeeper zooKeeper, String path, byte[] data)
       throws KeeperException, InterruptedException {
     try {
       if (zooKeeper.exists(path, false) == null) {
@@ -238,7 +240,7 @@ public final class Ledgers implements AutoCloseable {
   }
 
   /** Closes a stream's ledger where its znode says. An unfinished blob is left to its writer. */
-  Optional<LedgerMetadata> closed(LedgerMetadata ledger) throws IOException {
+  public Optional<LedgerMetadata> closed(LedgerMetadata ledger) throws IOException {
     long id = ledger.getLedgerId();
     if (ledger.isClosed() || !LedgerIds.isStream(id)) {
       return Optional.of(ledger).filter(LedgerMetadata::isClosed);
@@ -274,11 +276,11 @@ public final class Ledgers implements AutoCloseable {
     return new Streams(zooKeeper);
   }
 
-  BookKeeper client() {
+  public BookKeeper client() {
     return client;
   }
 
-  ZooKeeper zooKeeper() {
+  public ZooKeeper zooKeeper() {
     return zooKeeper;
   }
 

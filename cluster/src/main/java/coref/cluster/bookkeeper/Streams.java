@@ -7,9 +7,9 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Lists;
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.store.Cut.Position;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.log.Cut.Position;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,12 @@ package coref.cluster.bookkeeper;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.patches.bookkeeper.RawEntries;
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.Cut;
 import coref.store.Storage.Unreadable;
+import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +62,7 @@ public final class UnreadableLedgers {
   }
 
   /** Does not wait, and may fail unnoticed: the next failed read reports it again. */
-  static void report(ZooKeeper zooKeeper, long ledger, long entry) {
+  public static void report(ZooKeeper zooKeeper, long ledger, long entry) {
     String znode = new Report(ledger, entry).znode();
     zooKeeper.exists(
         znode,

@@ -1,6 +1,8 @@
 package coref.cluster.node;
 
-import coref.model.BadInputException;
+import coref.cluster.config.Address;
+import coref.cluster.config.Port;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -3,8 +3,16 @@ package coref.cluster.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.config.Address;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.config.StatusPort;
+import coref.cluster.process.Jvm;
 import coref.cluster.zookeeper.Ensemble;
-import coref.model.BadInputException;
+import coref.cluster.zookeeper.NodeStatus;
+import coref.model.mentions.BadInputException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package coref.cluster.placement;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Membership;
 import java.util.List;

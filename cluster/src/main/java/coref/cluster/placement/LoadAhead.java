@@ -3,7 +3,7 @@ package coref.cluster.placement;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.placement.Placement.Copies;
-import coref.store.Manifest;
+import coref.store.snapshot.Manifest;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Map;

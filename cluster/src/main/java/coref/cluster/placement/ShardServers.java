@@ -1,6 +1,6 @@
 package coref.cluster.placement;
 
-import coref.store.Manifest;
+import coref.store.snapshot.Manifest;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,9 +1,9 @@
 package coref.cluster.spark;
 
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.process.Jvm;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

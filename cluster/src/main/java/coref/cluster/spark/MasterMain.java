@@ -1,9 +1,9 @@
 package coref.cluster.spark;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import coref.cluster.node.ChildMain;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.process.ChildMain;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Logins;
 import java.io.IOException;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
 import coref.cluster.zookeeper.Ensemble;
 import java.io.IOException;
 import java.io.InputStream;

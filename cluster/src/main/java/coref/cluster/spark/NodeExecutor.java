@@ -1,14 +1,14 @@
 package coref.cluster.spark;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import coref.cluster.node.Niceness;
-import coref.cluster.node.NodeConfig;
-import coref.inference.stage.Packet;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.process.Niceness;
+import coref.inference.dataflow.Packet;
 import coref.spark.ShardRunner;
 import coref.store.DiskReserve;
-import coref.store.epoch.ShardTask;
-import coref.store.epoch.Site;
-import coref.store.epoch.Writes;
+import coref.store.worker.ShardTask;
+import coref.store.worker.Site;
+import coref.store.worker.Writes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

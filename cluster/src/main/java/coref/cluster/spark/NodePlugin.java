@@ -1,13 +1,13 @@
 package coref.cluster.spark;
 
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.Destinations;
 import coref.cluster.placement.Placements;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.epoch.Site;
-import coref.store.segment.SegmentFolder;
+import coref.store.lsm.SegmentFolder;
+import coref.store.worker.Site;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;

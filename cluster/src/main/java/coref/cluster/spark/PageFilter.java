@@ -2,7 +2,7 @@ package coref.cluster.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpFilter;

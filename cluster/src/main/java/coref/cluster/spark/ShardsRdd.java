@@ -1,14 +1,14 @@
 package coref.cluster.spark;
 
-import coref.inference.stage.Packet;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Stage;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.spark.ShardRunner;
-import coref.store.Manifest;
-import coref.store.Segment;
-import coref.store.epoch.ShardTask;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.ShardTask;
 import java.io.IOException;
 import java.util.List;
 import org.apache.spark.Dependency;

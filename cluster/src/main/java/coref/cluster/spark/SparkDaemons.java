@@ -1,8 +1,8 @@
 package coref.cluster.spark;
 
-import coref.cluster.node.Child;
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.process.Child;
+import coref.cluster.process.Jvm;
 import java.util.List;
 import java.util.Map;
 

@@ -1,9 +1,9 @@
 package coref.cluster.spark;
 
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.model.BadInputException;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.process.Jvm;
+import coref.model.mentions.BadInputException;
 import coref.spark.SparkWorkers;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,11 +2,11 @@ package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.ChildMain;
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.process.ChildMain;
+import coref.cluster.process.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.Placements;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Membership;
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

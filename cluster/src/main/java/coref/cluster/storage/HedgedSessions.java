@@ -3,7 +3,7 @@ package coref.cluster.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.time.Duration;

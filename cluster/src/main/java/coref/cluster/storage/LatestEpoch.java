@@ -6,9 +6,9 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.NodeConfig;
-import coref.store.Manifest;
-import coref.store.Stacks;
+import coref.cluster.config.NodeConfig;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Stacks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

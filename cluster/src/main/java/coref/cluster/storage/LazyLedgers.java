@@ -1,7 +1,7 @@
 package coref.cluster.storage;
 
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

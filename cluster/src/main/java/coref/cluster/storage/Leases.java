@@ -2,7 +2,7 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

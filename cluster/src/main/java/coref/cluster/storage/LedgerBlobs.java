@@ -2,9 +2,9 @@ package coref.cluster.storage;
 
 import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
 
-import coref.cluster.bookkeeper.LedgerIds;
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.Ensembles;
 import coref.store.Blobs;

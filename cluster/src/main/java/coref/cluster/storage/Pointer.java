@@ -1,7 +1,7 @@
 package coref.cluster.storage;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 
 /**
  * The contents of the epoch pointer's znode.

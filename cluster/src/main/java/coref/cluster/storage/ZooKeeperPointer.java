@@ -1,11 +1,11 @@
 package coref.cluster.storage;
 
 import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.Attempts;
-import coref.store.Damage;
-import coref.store.EpochPointer;
-import coref.store.IdleProgress;
-import coref.store.Manifest;
+import coref.store.snapshot.Attempts;
+import coref.store.snapshot.Damage;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleProgress;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,2 +1,5 @@
-/** The cluster's storage: the log and the blobs on BookKeeper, the epoch pointer in ZooKeeper. */
+/**
+ * The storage of a cluster. {@link ClusterStorage} keeps the ingest log and the blobs on
+ * BookKeeper, and the epoch pointer in ZooKeeper.
+ */
 package coref.cluster.storage;

@@ -1,9 +1,9 @@
 package coref.cluster.voter;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.StatusPort;
 import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.zookeeper.VoterStatus;
 import java.time.Duration;

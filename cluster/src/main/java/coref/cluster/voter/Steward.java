@@ -1,11 +1,11 @@
 package coref.cluster.voter;
 
 import com.google.common.collect.Sets;
-import coref.cluster.node.Absences;
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
 import coref.cluster.patches.zookeeper.CautiousPeer;
+import coref.cluster.zookeeper.Absences;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;

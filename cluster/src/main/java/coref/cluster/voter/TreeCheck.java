@@ -3,8 +3,8 @@ package coref.cluster.voter;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.zookeeper.Ensemble;

@@ -2,15 +2,15 @@ package coref.cluster.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.Child;
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.StatusPort;
 import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.patches.zookeeper.FourLetterWords;
 import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.patches.zookeeper.Witnesses;
+import coref.cluster.process.Child;
+import coref.cluster.process.Jvm;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Logins;
 import coref.cluster.zookeeper.VoterStatus;

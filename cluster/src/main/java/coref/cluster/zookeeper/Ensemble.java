@@ -1,10 +1,10 @@
 package coref.cluster.zookeeper;
 
 import com.google.common.collect.Maps;
-import coref.cluster.node.Address;
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
+import coref.cluster.config.Address;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package coref.cluster.zookeeper;
 
 import static javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag.REQUIRED;
 
-import coref.cluster.node.Secret;
+import coref.cluster.config.Secret;
 import java.util.Map;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.Configuration;

@@ -1,6 +1,6 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,11 +2,11 @@ package coref.cluster.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.config.StatusPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

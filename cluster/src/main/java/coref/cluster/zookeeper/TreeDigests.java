@@ -3,7 +3,7 @@ package coref.cluster.zookeeper;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.Address;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.config.StatusPort;
 import java.util.Map;
 import java.util.SortedMap;
 

@@ -1,7 +1,7 @@
 package coref.cluster.zookeeper;
 
 import com.google.common.collect.Lists;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;

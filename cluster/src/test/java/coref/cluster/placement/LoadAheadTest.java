@@ -3,7 +3,7 @@ package coref.cluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.placement.Placement.Copies;
-import coref.store.Manifest;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

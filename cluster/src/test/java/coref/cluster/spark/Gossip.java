@@ -1,11 +1,11 @@
 package coref.cluster.spark;
 
-import coref.inference.stage.Mail;
-import coref.inference.stage.Shard;
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Stage;
-import coref.inference.stage.Table;
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Tally;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -2,7 +2,7 @@ package coref.cluster.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.stage.Tally;
+import coref.inference.dataflow.Tally;
 import coref.spark.TaskReport;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package coref.cluster.storage;
 
 import com.google.common.util.concurrent.Futures;
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.bookkeeper.LedgerCensus;
 import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.Node;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.NodeStatus;
 import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;
 import coref.store.Storage;

@@ -4,10 +4,10 @@ import static coref.store.StorageContract.batch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.node.DurableFiles;
-import coref.store.Cut;
-import coref.store.EpochPointer;
-import coref.store.IngestLog;
+import coref.cluster.config.DurableFiles;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

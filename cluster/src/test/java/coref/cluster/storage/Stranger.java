@@ -3,10 +3,10 @@ package coref.cluster.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.node.Jvm;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.process.Jvm;
 import coref.cluster.zookeeper.Logins;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

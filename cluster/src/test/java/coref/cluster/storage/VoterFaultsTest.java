@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.Port;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.Port;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.voter.VoterMain;

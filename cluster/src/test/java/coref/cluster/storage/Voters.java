@@ -2,11 +2,11 @@ package coref.cluster.storage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.node.Jvm;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.StatusPort;
 import coref.cluster.node.LocalCluster;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.StatusPort;
+import coref.cluster.process.Jvm;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeepers;

@@ -2,7 +2,7 @@ package coref.cluster.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;

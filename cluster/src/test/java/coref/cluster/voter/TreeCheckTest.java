@@ -5,7 +5,7 @@ import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.STRAYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.Agreement;

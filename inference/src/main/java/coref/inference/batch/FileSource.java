@@ -1,10 +1,10 @@
 package coref.inference.batch;
 
-import coref.inference.rounds.Source;
-import coref.model.BadInputException;
-import coref.model.Lines;
-import coref.model.Mention;
-import coref.model.MentionFiles;
+import coref.inference.stages.admission.Source;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Lines;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionFiles;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package coref.inference.batch;
 
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;

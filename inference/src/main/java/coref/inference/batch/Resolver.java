@@ -1,14 +1,14 @@
 package coref.inference.batch;
 
-import coref.inference.rounds.MemoryModels;
-import coref.inference.rounds.Settings;
-import coref.inference.rows.Lookup;
-import coref.inference.rows.Members;
-import coref.inference.rows.Tables;
-import coref.inference.stage.LocalWorkers;
-import coref.model.ByteReader;
-import coref.model.Mention;
+import coref.inference.context.MemoryModels;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.LocalWorkers;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Members;
+import coref.inference.schema.Tables;
 import coref.model.Model;
+import coref.model.codec.ByteReader;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package coref.inference.batch;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,9 @@
 package coref.inference.sampler;
 
-import coref.inference.sampler.OwnedEntities.Entity;
+import coref.inference.moves.KeyIndex;
+import coref.inference.moves.Move;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.OwnedEntities.Entity;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;

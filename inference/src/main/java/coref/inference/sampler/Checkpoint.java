@@ -1,6 +1,7 @@
 package coref.inference.sampler;
 
-import coref.inference.sampler.OwnedEntities.Entity;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.OwnedEntities.Entity;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;

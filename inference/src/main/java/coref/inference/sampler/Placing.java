@@ -1,8 +1,12 @@
 package coref.inference.sampler;
 
-import coref.inference.sampler.OwnedEntities.Entity;
+import coref.inference.moves.Destinations;
+import coref.inference.moves.Effort;
+import coref.inference.moves.Move;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.OwnedEntities.Entity;
 import coref.model.Summary;
-import coref.model.factors.FixedPoint;
+import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**

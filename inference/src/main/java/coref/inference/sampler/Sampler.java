@@ -1,8 +1,17 @@
 package coref.inference.sampler;
 
-import coref.inference.hierarchy.Part;
-import coref.inference.hierarchy.Whole;
-import coref.inference.sampler.OwnedEntities.Entity;
+import coref.inference.moves.Acceptance;
+import coref.inference.moves.Destinations;
+import coref.inference.moves.Effort;
+import coref.inference.moves.KeyIndex;
+import coref.inference.moves.MentionMoves;
+import coref.inference.moves.MergesAndSplits;
+import coref.inference.moves.Move;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.OwnedEntities.Entity;
+import coref.inference.moves.SubEntityMoves;
+import coref.inference.subentities.Part;
+import coref.inference.subentities.Whole;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;

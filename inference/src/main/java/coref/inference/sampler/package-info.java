@@ -1,5 +1,6 @@
 /**
- * Metropolis-Hastings over the partitions of what one worker owns. Start at {@link
- * coref.inference.sampler.Sampler}.
+ * One worker's search over the partitions of the entities that it owns. {@link Sampler} places new
+ * mentions greedily, samples moves at falling temperatures, and ends with greedy moves until none
+ * gains.
  */
 package coref.inference.sampler;

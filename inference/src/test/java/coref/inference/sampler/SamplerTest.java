@@ -4,10 +4,13 @@ import static coref.inference.People.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.People;
-import coref.inference.hierarchy.Part;
-import coref.inference.hierarchy.Whole;
-import coref.model.Mention;
-import coref.model.factors.FixedPoint;
+import coref.inference.moves.Effort;
+import coref.inference.moves.Move;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.subentities.Part;
+import coref.inference.subentities.Whole;
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

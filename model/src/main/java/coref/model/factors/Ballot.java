@@ -1,7 +1,9 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.Link;
+import coref.model.comparison.Value;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 

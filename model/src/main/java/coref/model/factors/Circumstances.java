@@ -1,7 +1,8 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.Value;
 
 /**
  * The values of an entity's fields, of which it may have many, and their factor. It has three
@@ -163,7 +164,7 @@ public final class Circumstances {
   }
 
   /** The tokens of at most so many values, the heaviest first. */
-  int[] heaviest(int most) {
+  public int[] heaviest(int most) {
     long[] ranked = new long[most];
     for (int i = bag.tidy().fields(); i < bag.size(); i++) {
       long entry = Bag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);

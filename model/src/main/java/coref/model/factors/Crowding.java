@@ -4,7 +4,7 @@ package coref.model.factors;
  * How many entities a value is expected to have, and so how much of a name must be added to it to
  * make a blocking key that few hold. The less of the name, the more of its variants the key finds.
  */
-enum Crowding {
+public enum Crowding {
   /** A few at most. It is a key by itself. */
   RARE,
   /** Up to some hundreds. The two initials divide those by about ninety. */
@@ -17,13 +17,13 @@ enum Crowding {
   static final Crowding[] ALL = values();
 
   // In nats: the logs of the numbers of holders.
-  static final double FEW = 2;
+  public static final double FEW = 2;
   private static final double HUNDREDS = 6.5;
 
   /** In nats: what up to some twenty entities share is rare enough. */
   private static final double CROWD = 3;
 
-  static boolean isRare(double nats, Weights weights) {
+  public static boolean isRare(double nats, Weights weights) {
     return nats > weights.unique() - CROWD;
   }
 

@@ -1,8 +1,11 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Value;
 import coref.model.features.Features;
 import coref.model.features.Name;
 import coref.model.features.Nicknames;

@@ -1,5 +1,8 @@
 package coref.model.factors;
 
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Value;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

@@ -1,5 +1,7 @@
 package coref.model.factors;
 
+import coref.model.comparison.Value;
+
 /**
  * What one thread saw last. A search meets the same few values again and again, and then moves on,
  * so small tables in which the newest wins serve well. No score depends on what they hold.
@@ -26,7 +28,7 @@ final class Memo {
     return OF_THREAD.get();
   }
 
-  /** The {@link Link} of a value to another, which it does not equal. */
+  /** The {@link coref.model.comparison.Link} of a value to another, which it does not equal. */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
   int compare(Value value, Value leader, Noise noise) {
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));

@@ -2,6 +2,10 @@ package coref.model.factors;
 
 import static coref.model.factors.Ballot.MOST_LEADERS;
 
+import coref.model.comparison.Link;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Value;
+
 /**
  * Works out what a slot would be after a change, without touching it or allocating. Its rows are
  * the slot's contenders, then the other values that the change touches. If the leaders change, any

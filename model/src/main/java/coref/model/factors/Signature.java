@@ -1,5 +1,8 @@
 package coref.model.factors;
 
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Wording;
 import coref.model.features.Nicknames;
 
 /**

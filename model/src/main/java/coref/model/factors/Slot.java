@@ -1,12 +1,16 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.Link;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Value;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * The values that an entity's mentions give for one {@link Trait}, and their factor.
+ * The values that an entity's mentions give for one {@link coref.model.comparison.Trait}, and their
+ * factor.
  *
  * <p>A mention that repeats a value earns the value's weight. The commonest value is taken for the
  * true one; each other value earns what it has in common with a commoner one, and pays the {@link

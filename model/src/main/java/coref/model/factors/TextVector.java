@@ -1,6 +1,8 @@
 package coref.model.factors;
 
-import coref.model.Hashes;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Value;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,7 +17,10 @@ public final class TextVector {
 
   private TextVector() {}
 
-  /** The token under which {@link Rarities} lists a word's inverse document frequency. */
+  /**
+   * The token under which {@link coref.model.comparison.Rarities} lists a word's inverse document
+   * frequency.
+   */
   public static long token(Field field, long token) {
     return Hashes.of(Marks.LONG_TEXTS, field.anywhere(token));
   }

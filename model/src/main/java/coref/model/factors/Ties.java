@@ -1,6 +1,6 @@
 package coref.model.factors;
 
-import coref.model.ByteWriter;
+import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;

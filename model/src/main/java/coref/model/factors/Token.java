@@ -5,7 +5,7 @@ package coref.model.factors;
  * numbers of fields, and say only that a mention has the field. The others are hashes of values,
  * above two bits for the value's {@link Crowding}.
  */
-final class Token {
+public final class Token {
   private static final int FIRST_VALUE = Long.SIZE;
 
   private Token() {}
@@ -22,7 +22,7 @@ final class Token {
     return token < FIRST_VALUE;
   }
 
-  static Crowding crowding(int token) {
+  public static Crowding crowding(int token) {
     return Crowding.ALL[token & 3];
   }
 

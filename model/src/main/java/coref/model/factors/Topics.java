@@ -1,7 +1,7 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
@@ -57,7 +57,7 @@ public final class Topics {
   }
 
   /** Of one mention: hashes of its name with each of so many words of its text. */
-  long[] keys(int most) {
+  public long[] keys(int most) {
     Long2ObjectMap.Entry<TextSum> only = byName.long2ObjectEntrySet().iterator().next();
     return only.getValue().keys(only.getLongKey(), most);
   }

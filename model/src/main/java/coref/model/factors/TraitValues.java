@@ -1,5 +1,10 @@
 package coref.model.factors;
 
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
+import coref.model.comparison.Wording;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import coref.model.features.Name;
@@ -15,7 +20,7 @@ public final class TraitValues {
   private static final double FURTHER_WORDS = 0.15;
 
   /** The rarity of an initial that is not listed. */
-  static final double INITIAL = 3;
+  public static final double INITIAL = 3;
 
   /** Keeps a word that every entity has from dividing by zero. */
   private static final double LEAST = 0.01;

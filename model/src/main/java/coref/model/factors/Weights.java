@@ -1,7 +1,14 @@
 package coref.model.factors;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
+import coref.model.comparison.Vocabulary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

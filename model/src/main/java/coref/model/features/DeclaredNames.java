@@ -1,6 +1,6 @@
 package coref.model.features;
 
-import coref.model.Mention;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package coref.model.features;
 
-import coref.model.Hashes;
+import coref.model.codec.Hashes;
 
 /**
  * An attribute of which an entity may have many values, or the context, as hashed tokens.

@@ -1,6 +1,6 @@
 package coref.model.features;
 
-import coref.model.Hashes;
+import coref.model.codec.Hashes;
 import coref.model.features.Field.Shape;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

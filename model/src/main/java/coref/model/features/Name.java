@@ -1,7 +1,7 @@
 package coref.model.features;
 
-import coref.model.Hashes;
-import coref.model.Mention;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package coref.model.fitting;
 
-import coref.model.Hashes;
+import coref.model.codec.Hashes;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import java.util.Arrays;

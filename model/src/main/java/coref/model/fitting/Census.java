@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
-import coref.model.factors.Marks;
-import coref.model.factors.Rarities;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
 import coref.model.features.Features;
 import coref.model.features.Field;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

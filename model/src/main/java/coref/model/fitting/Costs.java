@@ -1,11 +1,11 @@
 package coref.model.fitting;
 
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.FieldValues;
-import coref.model.factors.FixedPoint;
 import coref.model.factors.Noise;
-import coref.model.factors.Relation;
-import coref.model.factors.Trait;
-import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;

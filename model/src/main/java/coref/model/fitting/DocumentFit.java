@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
+import coref.model.comparison.Marks;
 import coref.model.factors.Documents;
-import coref.model.factors.Marks;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.HashMap;

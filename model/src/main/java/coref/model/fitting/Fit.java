@@ -1,11 +1,11 @@
 package coref.model.fitting;
 
-import coref.model.Hashes;
+import coref.model.codec.Hashes;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.FieldWeights;
-import coref.model.factors.FixedPoint;
-import coref.model.factors.Marks;
 import coref.model.factors.Noise;
-import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.ArrayList;

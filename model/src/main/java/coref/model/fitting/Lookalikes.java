@@ -1,10 +1,10 @@
 package coref.model.fitting;
 
-import coref.model.Hashes;
-import coref.model.factors.Trait;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Value;
-import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;

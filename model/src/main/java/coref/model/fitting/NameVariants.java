@@ -2,12 +2,12 @@ package coref.model.fitting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
-import coref.model.Mention;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.Words;
+import coref.model.mentions.Mention;
 import java.util.List;
 
 /**

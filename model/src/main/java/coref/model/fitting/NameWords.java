@@ -1,6 +1,6 @@
 package coref.model.fitting;
 
-import coref.model.factors.Marks;
+import coref.model.comparison.Marks;
 import coref.model.features.AttributeKeys;
 import coref.model.features.Features;
 import java.util.HashMap;

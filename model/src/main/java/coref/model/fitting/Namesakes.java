@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
+import coref.model.comparison.Marks;
 import coref.model.factors.FieldValues;
-import coref.model.factors.Marks;
 import coref.model.factors.TraitValues;
 import coref.model.factors.Weights;
 import coref.model.features.Features;

@@ -1,12 +1,12 @@
 package coref.model.fitting;
 
+import coref.model.comparison.Relation;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.Noise;
-import coref.model.factors.Relation;
 import coref.model.factors.Slot;
-import coref.model.factors.Trait;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Value;
-import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import java.util.List;
 

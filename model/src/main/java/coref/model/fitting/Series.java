@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
-import coref.model.factors.Marks;
-import coref.model.factors.Rarities;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

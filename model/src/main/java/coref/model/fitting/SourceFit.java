@@ -1,8 +1,8 @@
 package coref.model.fitting;
 
-import coref.model.Mention;
-import coref.model.factors.Marks;
+import coref.model.comparison.Marks;
 import coref.model.features.Name;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;

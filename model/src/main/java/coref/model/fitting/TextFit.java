@@ -1,7 +1,7 @@
 package coref.model.fitting;
 
-import coref.model.factors.Marks;
-import coref.model.factors.Rarities;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
 import coref.model.factors.TextVector;
 import coref.model.features.Features;
 import coref.model.features.Field;

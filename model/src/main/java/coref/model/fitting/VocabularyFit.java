@@ -1,10 +1,10 @@
 package coref.model.fitting;
 
-import coref.model.Hashes;
-import coref.model.factors.Marks;
-import coref.model.factors.Rarities;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Marks;
+import coref.model.comparison.Rarities;
+import coref.model.comparison.Vocabulary;
 import coref.model.factors.TraitValues;
-import coref.model.factors.Vocabulary;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.Field;

@@ -1,13 +1,13 @@
 package coref.model.fitting;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Hashes;
-import coref.model.Mention;
-import coref.model.factors.Marks;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.comparison.Marks;
 import coref.model.factors.Weights;
 import coref.model.features.Field;
 import coref.model.features.Name;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;

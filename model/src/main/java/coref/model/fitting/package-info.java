@@ -1,2 +1,5 @@
-/** Estimates the weights from a sample and a guess at its entities. There are no labels. */
+/**
+ * Estimates the weights without labels, from a sample and a guess at its entities. {@link Fit} is
+ * the M step of hard EM, and calls one estimator for each kind of weight.
+ */
 package coref.model.fitting;

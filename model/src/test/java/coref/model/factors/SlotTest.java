@@ -2,6 +2,12 @@ package coref.model.factors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.Relation;
+import coref.model.comparison.Trait;
+import coref.model.comparison.Value;
+import coref.model.comparison.Vocabulary;
+import coref.model.comparison.Wording;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.Mention;
+import coref.model.mentions.Mention;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;

@@ -5,11 +5,11 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.inference.stage.Sharding;
-import coref.model.BadInputException;
-import coref.store.ExportFile;
-import coref.store.answers.HandleRange;
+import coref.inference.dataflow.Sharding;
+import coref.model.mentions.BadInputException;
+import coref.query.results.HandleRange;
 import coref.store.export.Export;
+import coref.store.export.ExportFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.BadInputException;
-import coref.model.Lines;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Lines;
 import coref.server.client.CorefClient.Acknowledger;
 import java.io.IOException;
 import java.io.InputStream;

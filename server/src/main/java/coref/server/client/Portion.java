@@ -1,7 +1,7 @@
 package coref.server.client;
 
-import coref.model.BadInputException;
-import coref.model.MentionJson;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.MentionJson;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;

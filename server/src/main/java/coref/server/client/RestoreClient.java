@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.Lines;
-import coref.store.ExportFile;
+import coref.model.mentions.Lines;
 import coref.store.export.Export;
+import coref.store.export.ExportFile;
 import coref.store.export.Verifier;
 import coref.store.restore.Chunk;
 import coref.store.restore.Submission;

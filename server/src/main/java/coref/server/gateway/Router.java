@@ -3,6 +3,17 @@ package coref.server.gateway;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 
+import coref.server.gateway.backend.Metrics;
+import coref.server.gateway.endpoints.Reconciliation;
+import coref.server.gateway.http.Connections;
+import coref.server.gateway.http.Problem;
+import coref.server.gateway.http.Reply;
+import coref.server.gateway.http.Request;
+import coref.server.gateway.http.Response;
+import coref.server.gateway.http.Role;
+import coref.server.gateway.http.Route;
+import coref.server.gateway.http.Target;
+import coref.server.gateway.http.Tokens;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.http.HttpMethod;

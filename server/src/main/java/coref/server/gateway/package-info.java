@@ -1,5 +1,5 @@
 /**
- * The HTTP API. {@link coref.server.gateway.Gateway} lists the routes; one event loop serves them
- * all, and whatever may block or take long runs on a small pool of its own.
+ * The HTTP API. {@link Gateway} lists the routes, and {@link Router} checks a request's token and
+ * takes it to its endpoint.
  */
 package coref.server.gateway;

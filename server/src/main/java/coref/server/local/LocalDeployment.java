@@ -2,15 +2,15 @@ package coref.server.local;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.server.gateway.Deployment;
+import coref.distributor.EpochLoop;
+import coref.query.shard.Shards;
+import coref.server.gateway.backend.Deployment;
 import coref.server.shards.ShardRead;
 import coref.server.shards.ShardServer;
 import coref.store.DiskReserve;
-import coref.store.Manifest;
 import coref.store.Storage;
-import coref.store.answers.Shards;
-import coref.store.epoch.EpochLoop;
-import coref.store.segment.SegmentFolder;
+import coref.store.lsm.SegmentFolder;
+import coref.store.snapshot.Manifest;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

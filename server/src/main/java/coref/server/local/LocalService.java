@@ -1,23 +1,23 @@
 package coref.server.local;
 
-import static coref.inference.rounds.Settings.STANDARD;
+import static coref.inference.context.Settings.STANDARD;
 
 import com.google.common.io.Closer;
+import coref.distributor.EpochLoop;
 import coref.server.EventLoop;
 import coref.server.Pool;
 import coref.server.gateway.Gateway;
-import coref.server.gateway.Limits;
-import coref.server.gateway.Listener;
-import coref.server.gateway.Tokens;
+import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.Listener;
+import coref.server.gateway.http.Tokens;
 import coref.server.shards.Keeper;
 import coref.server.shards.ShardServer;
-import coref.store.EpochPointer.DeposedException;
-import coref.store.Manifest;
-import coref.store.epoch.EpochLoop;
-import coref.store.epoch.PoolWorkers;
-import coref.store.epoch.Site;
 import coref.store.local.LocalStorage;
-import coref.store.segment.SegmentFolder;
+import coref.store.lsm.SegmentFolder;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.PoolWorkers;
+import coref.store.worker.Site;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

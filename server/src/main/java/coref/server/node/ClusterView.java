@@ -1,7 +1,7 @@
 package coref.server.node;
 
-import coref.cluster.distributor.DistributorStatus;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.Placement;
 import coref.cluster.placement.Placements;
 import coref.cluster.storage.StorageHealth;

@@ -1,9 +1,9 @@
 package coref.server.node;
 
-import coref.cluster.distributor.Candidate;
-import coref.cluster.distributor.DistributorChildren;
-import coref.cluster.node.Child;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.election.Candidate;
+import coref.cluster.election.DistributorChildren;
+import coref.cluster.process.Child;
 import coref.server.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;

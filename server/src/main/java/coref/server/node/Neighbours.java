@@ -2,17 +2,17 @@ package coref.server.node;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
 import coref.cluster.placement.ShardServers;
 import coref.cluster.zookeeper.Member;
 import coref.cluster.zookeeper.Members;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteWriter;
 import coref.server.EventLoop;
-import coref.server.peers.Call;
-import coref.server.peers.Peers;
-import coref.store.Manifest;
-import coref.store.Segment;
+import coref.server.rpc.Call;
+import coref.server.rpc.Peers;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package coref.server.node;
 
-import coref.cluster.node.Niceness;
+import coref.cluster.process.Niceness;
 import coref.server.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

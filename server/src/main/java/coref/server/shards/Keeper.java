@@ -2,7 +2,7 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.store.Manifest;
+import coref.store.snapshot.Manifest;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,9 +1,9 @@
 package coref.server.shards;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.store.Manifest;
-import coref.store.Stacks;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Stacks;
 
 /**
  * A request to a shard. It names the very segments to read, and segments never change, so a shard

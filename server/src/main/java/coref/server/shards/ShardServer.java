@@ -2,14 +2,14 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.query.shard.ShardAnswers;
 import coref.server.Pool;
-import coref.store.EpochPointer;
-import coref.store.Manifest;
-import coref.store.Segment;
-import coref.store.Stacks;
-import coref.store.answers.ShardAnswers;
-import coref.store.segment.SegmentFolder;
-import coref.store.segment.ShardView;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.Stacks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

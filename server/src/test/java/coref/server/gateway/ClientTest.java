@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import coref.server.client.CorefClient;
 import coref.server.client.Exporter;
 import coref.server.client.FailureWatch;
 import coref.server.client.Feed;
+import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.Role;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.Mention;
+import coref.model.mentions.Mention;
 import coref.server.gateway.Rig.Answer;
-import coref.store.Batch;
+import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.Role;
+import coref.store.log.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;

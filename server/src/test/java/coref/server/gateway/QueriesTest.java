@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.server.gateway.Rig.Answer;
+import coref.server.gateway.endpoints.Queries;
+import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.Role;
+import coref.server.gateway.http.Route;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;

@@ -8,11 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.server.client.RestoreClient;
-import coref.store.ExportFile;
-import coref.store.Family;
-import coref.store.Manifest;
-import coref.store.Segment;
+import coref.server.gateway.http.Limits;
+import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

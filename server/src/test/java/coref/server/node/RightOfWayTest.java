@@ -2,7 +2,7 @@ package coref.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.node.Niceness;
+import coref.cluster.process.Niceness;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

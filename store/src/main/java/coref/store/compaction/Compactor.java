@@ -1,13 +1,13 @@
 package coref.store.compaction;
 
-import coref.inference.stage.Sharding;
-import coref.model.Hashes;
-import coref.store.Family;
+import coref.inference.dataflow.Sharding;
+import coref.model.codec.Hashes;
 import coref.store.Pools;
-import coref.store.Segment;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.SegmentFolder;
 import coref.store.segment.Layer;
-import coref.store.segment.LayerStack;
-import coref.store.segment.SegmentFolder;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;

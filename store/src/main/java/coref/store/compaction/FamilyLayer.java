@@ -1,10 +1,10 @@
 package coref.store.compaction;
 
-import coref.inference.stage.Table;
-import coref.store.Family;
+import coref.inference.dataflow.Table;
 import coref.store.segment.Layer;
 import coref.store.segment.Row;
 import coref.store.segment.RowCursor;
+import coref.store.snapshot.Family;
 import java.util.List;
 
 /** What one stage's writes say of one family's tables. */

@@ -1,8 +1,8 @@
 package coref.store.compaction;
 
-import coref.inference.stage.Table;
+import coref.inference.dataflow.Table;
+import coref.store.lsm.LayerStack;
 import coref.store.segment.Layer;
-import coref.store.segment.LayerStack;
 import coref.store.segment.RowCursor;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package coref.store.compaction;
 
-import coref.store.Segment;
+import coref.store.snapshot.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

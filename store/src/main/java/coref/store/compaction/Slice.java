@@ -1,7 +1,7 @@
 package coref.store.compaction;
 
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Table;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
 import coref.store.segment.Layer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,15 @@
 package coref.store.compaction;
 
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Table;
-import coref.store.Family;
-import coref.store.Segment;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
-import coref.store.segment.LayerStack;
 import coref.store.segment.Row;
 import coref.store.segment.RowCursor;
-import coref.store.segment.SegmentFolder;
-import coref.store.segment.ShardView;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -1,5 +1,5 @@
 /**
- * Keeps a shard's stack of segments shallow and its garbage bounded, a little in every epoch.
- * {@link coref.store.compaction.Compactor} says how.
+ * Keeps a shard's stack of segments shallow and its garbage bounded. {@link Compactor} does a
+ * limited amount of this in every epoch.
  */
 package coref.store.compaction;

@@ -1,8 +1,8 @@
 package coref.store.export;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
-import coref.model.Mention;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
 
 /** A mention of an export, with its entity's id and the ties of the decisions that stand on it. */
 record ExportedMember(String entity, Mention mention, long[] ties) {

@@ -1,9 +1,9 @@
 package coref.store.export;
 
-import coref.inference.rows.Lookup;
-import coref.inference.stage.Sharding;
-import coref.model.Hashes;
-import coref.model.Mention;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.Lookup;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Files;

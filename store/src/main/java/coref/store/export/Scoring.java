@@ -1,9 +1,9 @@
 package coref.store.export;
 
-import coref.model.Hashes;
-import coref.model.Mention;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package coref.store.local;
 
-import coref.store.Batch;
-import coref.store.Cut;
-import coref.store.IngestLog;
+import coref.store.log.Batch;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.store.Attempts;
-import coref.store.Damage;
-import coref.store.EpochPointer;
-import coref.store.IdleProgress;
-import coref.store.Manifest;
+import coref.store.snapshot.Attempts;
+import coref.store.snapshot.Damage;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleProgress;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package coref.store.local;
 
 import coref.store.Blobs;
-import coref.store.Cut;
-import coref.store.EpochPointer;
-import coref.store.IngestLog;
 import coref.store.Storage;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,8 +2,8 @@ package coref.store.local;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import coref.store.Batch;
-import coref.store.Cut;
+import coref.store.log.Batch;
+import coref.store.log.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
 import java.io.IOException;

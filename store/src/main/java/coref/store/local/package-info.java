@@ -1,2 +1,5 @@
-/** The storage of {@code coref serve}: one fsynced copy of everything, in one folder. */
+/**
+ * The storage of {@code coref serve}. {@link LocalStorage} keeps one fsynced copy of everything, in
+ * one folder.
+ */
 package coref.store.local;

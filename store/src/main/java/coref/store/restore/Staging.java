@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.BadInputException;
+import coref.model.mentions.BadInputException;
 import coref.store.Blobs;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package coref.store.restore;
 
-import coref.inference.stage.Sharding;
-import coref.model.BadInputException;
+import coref.inference.dataflow.Sharding;
+import coref.model.mentions.BadInputException;
 import coref.store.Blobs;
 import coref.store.export.Claim;
 import java.util.List;

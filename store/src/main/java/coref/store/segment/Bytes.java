@@ -1,7 +1,7 @@
 package coref.store.segment;
 
 /** The bytes of a segment, in the heap or in a file. Thread-safe. */
-interface Bytes {
+public interface Bytes {
   long length();
 
   /**

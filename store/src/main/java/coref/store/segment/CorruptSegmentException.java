@@ -4,7 +4,7 @@ package coref.store.segment;
 public final class CorruptSegmentException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  CorruptSegmentException(String message) {
+  public CorruptSegmentException(String message) {
     super(message);
   }
 }

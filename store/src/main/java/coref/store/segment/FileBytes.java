@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * java.nio.channels.FileChannel}, which one interrupted reader would close for all. An asynchronous
  * channel ignores interrupts, and this one runs each read on the thread that asks.
  */
-final class FileBytes implements Bytes {
+public final class FileBytes implements Bytes {
   /** Each thread keeps a native buffer as large as its largest read. */
   private static final int MOST_AT_ONCE = 64 << 10;
 
@@ -33,18 +33,18 @@ final class FileBytes implements Bytes {
   private final long length;
   private volatile Path path;
 
-  FileBytes(Path file) throws IOException {
+  public FileBytes(Path file) throws IOException {
     path = file;
     channel = AsynchronousFileChannel.open(file, Set.of(StandardOpenOption.READ), CALLER);
     length = channel.size();
   }
 
-  Path path() {
+  public Path path() {
     return path;
   }
 
   /** Closes the file if it cannot be moved. */
-  void moveTo(Path target) throws IOException {
+  public void moveTo(Path target) throws IOException {
     try {
       path = Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
@@ -67,7 +67,7 @@ final class FileBytes implements Bytes {
   }
 
   /** Of the whole file. */
-  int checksum() {
+  public int checksum() {
     CRC32C crc = new CRC32C();
     byte[] buffer = new byte[MOST_AT_ONCE];
     for (long from = 0; from < length; from += buffer.length) {
@@ -93,7 +93,7 @@ final class FileBytes implements Bytes {
   }
 
   /** A read that is under way, or comes later, fails as if the file were corrupt. */
-  void close() {
+  public void close() {
     try {
       channel.close();
     } catch (IOException e) {

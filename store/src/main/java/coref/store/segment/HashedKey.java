@@ -5,14 +5,14 @@ package coref.store.segment;
  * layer, so a look-up works them out once.
  */
 public final class HashedKey {
-  final long key;
+  public final long key;
   final long hash;
   private final long bits0;
   private final long bits1;
   private final long bits2;
   private final long bits3;
 
-  HashedKey(long key) {
+  public HashedKey(long key) {
     this.key = key;
     hash = mix(key);
     bits0 = twoBits(hash);

@@ -1,15 +1,15 @@
 package coref.store.segment;
 
-import coref.model.ByteReader;
-import coref.model.ChunkReader;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ChunkReader;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** Streams an uncompressed block that holds one large row, and checks it on the way. */
-final class LargeRow implements Iterator<byte[]> {
+public final class LargeRow implements Iterator<byte[]> {
   /** A row of this size is never patched, since a patch is applied to the whole row in memory. */
-  static final int MIN_BYTES = 1 << 20;
+  public static final int MIN_BYTES = 1 << 20;
 
   private static final int CHUNK_BYTES = 64 << 10;
 

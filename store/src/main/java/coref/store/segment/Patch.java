@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,7 +20,7 @@ import java.util.Arrays;
  * A copy begins where the last ended, plus the new bytes between them, plus its shift. Each step
  * applies to the outcome of the one before, so patches are merged by joining them.
  */
-final class Patch {
+public final class Patch {
   /** A shorter copy takes as much as its bytes. */
   private static final int SHORTEST_COPY = 4;
 
@@ -31,7 +31,7 @@ final class Patch {
   private Patch() {}
 
   /** Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. */
-  static byte[] between(byte[] before, byte[] after) {
+  public static byte[] between(byte[] before, byte[] after) {
     int bits =
         Math.min(MOST_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length | 1));
     int[] places = new int[1 << bits];
@@ -86,7 +86,7 @@ final class Patch {
   }
 
   /** One patch that does what both do. The newer may be null. */
-  static byte[] join(byte[] older, byte[] newer) {
+  public static byte[] join(byte[] older, byte[] newer) {
     if (newer == null) {
       return older;
     }
@@ -96,7 +96,7 @@ final class Patch {
   }
 
   /** How many steps it has. It may be null. */
-  static int steps(byte[] patch) {
+  public static int steps(byte[] patch) {
     int steps = 0;
     for (ByteReader in = new ByteReader(patch == null ? new byte[0] : patch);
         in.hasMore();
@@ -114,7 +114,7 @@ final class Patch {
   }
 
   /** The patch may be null. */
-  static byte[] apply(byte[] row, byte[] patch) {
+  public static byte[] apply(byte[] row, byte[] patch) {
     if (patch != null) {
       for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
         row = step(row, in, patch);

@@ -1,9 +1,9 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdException;
-import coref.inference.stage.Table;
-import coref.model.ByteReader;
-import coref.model.ChunkReader;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ChunkReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public final class SegmentReader implements Layer {
   private final List<Table> tables;
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
-  SegmentReader(Bytes bytes) {
+  public SegmentReader(Bytes bytes) {
     int version = version(bytes);
     ByteReader contents = new ByteReader(contents(bytes, version));
     List<Table> found = new ArrayList<>();
@@ -118,7 +118,7 @@ public final class SegmentReader implements Layer {
   }
 
   /** Gives up the dictionaries, once. Nobody may be reading, now or later. */
-  void close() {
+  public void close() {
     tables.forEach(table -> readers[table.id()].close());
   }
 }

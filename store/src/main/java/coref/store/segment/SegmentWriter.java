@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.inference.stage.Table;
-import coref.model.ByteWriter;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

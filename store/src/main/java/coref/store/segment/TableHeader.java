@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import coref.inference.stage.Table;
-import coref.model.ByteReader;
-import coref.model.ByteWriter;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 
 /**
  * Where one table lies in a segment.

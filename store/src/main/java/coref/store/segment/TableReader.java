@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.model.ChunkReader;
+import coref.model.codec.ChunkReader;
 import coref.store.segment.Bytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;

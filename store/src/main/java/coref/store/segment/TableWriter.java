@@ -1,8 +1,8 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import coref.inference.stage.Table;
-import coref.model.ByteWriter;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 /**
- * Segment files, and a shard's rows as a stack of them. The format is specified in
- * docs/storage-format.md. {@link coref.store.segment.SegmentFolder} is where readers start.
+ * The file format of a segment: sorted tables in checksummed blocks, with an index and a Bloom
+ * filter, like an SSTable. Begin at {@link SegmentWriter} and {@link SegmentReader};
+ * docs/storage-format.md has the specification.
  */
 package coref.store.segment;

@@ -3,9 +3,9 @@ package coref.store.local;
 import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.store.Cut;
-import coref.store.EpochReport;
-import coref.store.Manifest;
+import coref.store.log.Cut;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

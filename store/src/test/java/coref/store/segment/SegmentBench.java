@@ -1,9 +1,12 @@
 package coref.store.segment;
 
-import coref.inference.stage.Table;
-import coref.store.Manifest;
+import coref.inference.dataflow.Table;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.stage.Sharding;
-import coref.inference.stage.Table;
-import coref.model.ByteWriter;
-import coref.model.ChunkReader;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.ChunkReader;
 import coref.store.Seeds;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;
@@ -24,14 +24,14 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-final class SegmentTest {
+public final class SegmentTest {
   static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
   static final Table GROUPED = new Table(1, "grouped", Table.Kind.GROUPED_TEXT);
-  static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
+  public static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
 
   private final Random random = Seeds.random();
 
-  static RowCursor cursor(NavigableMap<Long, byte[]> rows) {
+  public static RowCursor cursor(NavigableMap<Long, byte[]> rows) {
     Iterator<Map.Entry<Long, byte[]>> entries = rows.entrySet().iterator();
     return new RowCursor() {
       private Map.Entry<Long, byte[]> entry;

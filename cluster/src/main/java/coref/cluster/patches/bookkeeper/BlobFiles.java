@@ -3,10 +3,10 @@ package coref.cluster.patches.bookkeeper;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import coref.cluster.bookkeeper.Bookies;
-import coref.cluster.bookkeeper.LedgerIds;
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
 import coref.store.DiskReserve;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -2,8 +2,8 @@ package coref.cluster.patches.bookkeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.bookkeeper.Bookies;
-import coref.cluster.node.Address;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package coref.cluster.patches.bookkeeper;
 
-import coref.cluster.bookkeeper.LedgerZnodes;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package coref.cluster.patches.bookkeeper;
 
-import coref.cluster.bookkeeper.LedgerZnodes;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;
 import java.time.Duration;

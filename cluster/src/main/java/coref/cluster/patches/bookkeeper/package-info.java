@@ -1,2 +1,5 @@
-/** Our changes to the insides of BookKeeper. docs/patches.md has each one's reason and test. */
+/**
+ * Our changes to the internals of BookKeeper. docs/patches.md gives each one's reason, and the test
+ * that fails if it stops working.
+ */
 package coref.cluster.patches.bookkeeper;

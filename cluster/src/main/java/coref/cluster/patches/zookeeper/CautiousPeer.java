@@ -7,11 +7,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.config.StatusPort;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.History;

@@ -2,10 +2,10 @@ package coref.cluster.patches.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.Port;
-import coref.cluster.node.Secret;
-import coref.cluster.node.StatusPort;
+import coref.cluster.config.Address;
+import coref.cluster.config.Port;
+import coref.cluster.config.Secret;
+import coref.cluster.config.StatusPort;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import java.util.concurrent.CountDownLatch;

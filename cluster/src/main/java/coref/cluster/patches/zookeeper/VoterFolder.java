@@ -2,8 +2,8 @@ package coref.cluster.patches.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.node.DurableFiles;
-import coref.cluster.node.NodeConfig;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.ZooKeepers;
 import java.io.IOException;

@@ -1,4 +1,5 @@
 /**
- * Our changes to the insides of ZooKeeper's server. docs/patches.md has each one's reason and test.
+ * Our changes to the internals of ZooKeeper's server. docs/patches.md gives each one's reason, and
+ * the test that fails if it stops working.
  */
 package coref.cluster.patches.zookeeper;

@@ -2,9 +2,9 @@ package coref.cluster.patches.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.bookkeeper.Bookies;
 import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.node.Address;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

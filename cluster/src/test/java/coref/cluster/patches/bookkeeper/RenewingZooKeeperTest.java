@@ -3,9 +3,9 @@ package coref.cluster.patches.bookkeeper;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import coref.cluster.node.Address;
-import coref.cluster.node.NodeConfig;
-import coref.cluster.node.Secret;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Secret;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

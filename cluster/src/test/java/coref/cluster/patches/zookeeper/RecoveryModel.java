@@ -3,7 +3,7 @@ package coref.cluster.patches.zookeeper;
 import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 
-import coref.cluster.node.Address;
+import coref.cluster.config.Address;
 import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.History;

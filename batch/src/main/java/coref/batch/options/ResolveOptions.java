@@ -1,0 +1,113 @@
+package coref.batch.options;
+
+import coref.inference.batch.InputFile;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.Resolution;
+import coref.model.Model;
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options of {@code coref resolve}, which the jar for {@code spark-submit} takes too. */
+public final class ResolveOptions {
+  @Mixin public InputOptions input;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = {InputOptions.FILES, "A folder stands for the files below it."})
+  public List<String> files;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "OUT.tsv",
+      description = {
+        "The assignment: TSV, unless the name ends in .csv, .ndjson or .parquet.",
+        "On Spark, a slash after the name asks for a folder with one file for each shard."
+      })
+  public String out;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Without Spark. The answer does not depend on it. Default: one for each core.")
+  public int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "How many workers share the entities. Default: ${DEFAULT-VALUE}.")
+  public int shards = 64;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
+  long seed;
+
+  @Option(
+      names = "--model",
+      paramLabel = "M",
+      description = "A saved model. Without it one is fitted, with no labels.")
+  public String model;
+
+  @Option(names = "--save-model", paramLabel = "M", description = "Saves the model that was used.")
+  public String savedModel;
+
+  @Option(
+      names = "--report",
+      paramLabel = "R.json",
+      description = "Counts, conflicts, and the entities that look most suspect.")
+  public String report;
+
+  @Option(
+      names = "--spark",
+      paramLabel = "MASTER",
+      description =
+          "Runs on Spark, with the same answer: spark://HOST:PORT, yarn, local[N] and so on."
+              + " Uses the Spark of SPARK_HOME, or else the spark-submit on the PATH, or else"
+              + " coref's own.")
+  public String master;
+
+  @Option(
+      names = "--conf",
+      paramLabel = "KEY=VALUE",
+      description = "A setting for Spark, such as spark.executor.memory=8g.")
+  public Map<String, String> sparkSettings = new LinkedHashMap<>();
+
+  /** Refuses numbers that are out of range. */
+  public void check() {
+    if (threads < 1 || shards < 1 || shards > Sharding.BUCKETS) {
+      throw new BadInputException(
+          "--threads must be 1 or more, and --shards from 1 to " + Sharding.BUCKETS);
+    }
+  }
+
+  public Settings settings() {
+    return Settings.STANDARD.withSeed(seed);
+  }
+
+  public static Model readModel(InputFile file) throws IOException {
+    try (InputStream in = file.open(0)) {
+      return Model.fromBytes(in.readAllBytes());
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage());
+    }
+  }
+
+  /** Tells the user the outcome. */
+  public static void summarize(Resolution resolution, PrintWriter err) {
+    err.printf("%d mentions name %d entities%n", resolution.mentions(), resolution.entities());
+    if (resolution.conflicts() > 0) {
+      err.printf(
+          "%d mentions were left out, since a different one has the same id and revision; --report lists them%n",
+          resolution.conflicts());
+    }
+  }
+}

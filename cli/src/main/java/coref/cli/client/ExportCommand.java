@@ -1,0 +1,90 @@
+package coref.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import coref.batch.output.OutputFile;
+import coref.batch.tables.ParquetOutput;
+import coref.cli.options.ClientOptions;
+import coref.cli.options.Ranges;
+import coref.model.mentions.BadInputException;
+import coref.server.client.Exporter;
+import coref.store.export.Export;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "export", description = "Copies one snapshot into a folder, for `coref verify`.")
+public final class ExportCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description =
+          "A new folder, or one with an earlier export, which is replaced. A name that ends in .parquet gets one table of the mentions and their entities instead.")
+  Path out;
+
+  @Option(names = "--epoch", paramLabel = "E", description = "By default the newest.")
+  Long epoch;
+
+  @Option(names = "--part", paramLabel = "I", description = "Only this slice, counted from 0.")
+  Integer part;
+
+  @Option(names = "--parts", paramLabel = "N", description = "How many slices there are.")
+  Integer parts;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if ((part == null) != (parts == null)) {
+      throw new BadInputException("--part and --parts go together; give both, or neither.");
+    }
+    if (epoch != null) {
+      Ranges.check("--epoch", epoch, 0, Long.MAX_VALUE);
+    }
+    JsonNode snapshot = ParquetOutput.isAskedFor(out) ? exportTable() : export(out);
+    String what = part == null ? "Exported" : "Exported part " + part + " of " + parts;
+    spec.commandLine()
+        .getOut()
+        .println(StatusCommand.describe(snapshot) + " " + what + " to " + out);
+    return 0;
+  }
+
+  private JsonNode export(Path folder) throws IOException, InterruptedException {
+    Exporter exporter = new Exporter(service.client(PATIENCE), folder);
+    String which = epoch == null ? "latest" : epoch.toString();
+    return part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
+  }
+
+  /** By way of an ordinary export, which knows how to outlast a broken stream. */
+  private JsonNode exportTable() throws IOException, InterruptedException {
+    OutputFile.check(out, List.of());
+    Path folder = Files.createTempDirectory(out.toAbsolutePath().getParent(), ".coref-export");
+    try {
+      JsonNode snapshot = export(folder);
+      OutputFile.write(
+          out,
+          stream -> {
+            try (ParquetOutput table =
+                ParquetOutput.ofMentions(stream, snapshot.path("epoch").asLong())) {
+              new Export(folder).forEachResolved(table::add);
+            }
+          });
+      return snapshot;
+    } finally {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

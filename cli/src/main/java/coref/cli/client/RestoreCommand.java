@@ -1,0 +1,89 @@
+package coref.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cli.options.ClientOptions;
+import coref.model.mentions.BadInputException;
+import coref.server.client.RestoreClient;
+import coref.store.export.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "restore",
+    description = {
+      "Fills an empty service, of any number of shards, from an export of this version or an older one.",
+      "Every mention keeps its entity id. The export is checked first, and appears as one epoch or not at all. After any failure, run the command again."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Parameters(
+      arity = "0..*",
+      paramLabel = "EXPORT",
+      description = "An export, or all of its slices.")
+  List<Path> folders = new ArrayList<>();
+
+  @Option(
+      names = "--some-slices",
+      description =
+          "Only uploads these slices; other machines upload the others. The restore begins when all have arrived, and the last command waits for it.")
+  boolean someSlices;
+
+  @Option(
+      names = "--above",
+      paramLabel = "EPOCH",
+      description =
+          "Goes on above this epoch too. Give the last that the old service published, if that was after the export.")
+  long above;
+
+  @Option(names = "--abort", description = "Drops what has been uploaded, and restores nothing.")
+  boolean abort;
+
+  @Option(
+      names = "--tmp",
+      paramLabel = "DIR",
+      description = "Where to spill, up to the size of the export. Default: ${DEFAULT-VALUE}.")
+  Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (abort != folders.isEmpty()) {
+      throw new BadInputException("Give the folder that `coref export` wrote, or else --abort.");
+    }
+    RestoreClient client =
+        new RestoreClient(service.client(PATIENCE), spec.commandLine().getErr()::println);
+    if (abort) {
+      client.abort();
+      spec.commandLine().getOut().println("Dropped what had been uploaded.");
+      return 0;
+    }
+    Runtime runtime = Runtime.getRuntime();
+    Verifier verifier =
+        new Verifier(temporary, runtime.availableProcessors(), runtime.maxMemory() / 2);
+    Optional<JsonNode> restored =
+        someSlices
+            ? client.restoreSome(folders, verifier, above)
+            : Optional.of(client.restore(folders, verifier, above));
+    spec.commandLine()
+        .getOut()
+        .println(
+            restored
+                .map(snapshot -> "Restored. " + StatusCommand.describe(snapshot))
+                .orElse("Uploaded. The restore begins with the last slice."));
+    return 0;
+  }
+}

@@ -1,0 +1,119 @@
+package coref.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cli.options.ClientOptions;
+import coref.model.mentions.BadInputException;
+import coref.server.client.CorefClient;
+import coref.server.client.RefusedException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.zip.GZIPInputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "salvage",
+    description =
+        "Goes on without the ledgers of which every copy is lost, and lists what did not survive.")
+public final class SalvageCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Option(
+      names = "--nodes-are-gone",
+      description = "Also gives up ledgers that nodes which are down may still have.")
+  boolean nodesAreGone;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CorefClient client = service.client(TIMEOUT);
+    PrintWriter progress = spec.commandLine().getErr();
+    JsonNode first = lost(client);
+    JsonNode lost = first;
+    String failure = "";
+    // The consent is repeated, since the salvage itself may find further ledgers to be lost.
+    for (JsonNode told = null; lost.path("needs_salvage").asBoolean(); lost = lost(client)) {
+      consent(client);
+      if (!lost.path("ledgers").equals(told)) {
+        told = lost.path("ledgers");
+        progress.printf("Going on without %d ledgers...%n", told.size());
+      }
+      JsonNode epochs = client.get("/v1/status/epochs").path("epochs");
+      String error = epochs.path("error").asText("");
+      if (!error.isEmpty()
+          && !error.equals(failure)
+          && !error.endsWith(lost.path("advice").asText())) {
+        progress.println("The last attempt failed, and is repeated: " + error);
+      }
+      failure = error;
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+    JsonNode salvage = lost.path("last_salvage");
+    if (salvage.equals(first.path("last_salvage"))) {
+      progress.println("Nothing needs a salvage now, and nothing was given up.");
+    }
+    if (!salvage.isNull()) {
+      progress.println(describe(salvage));
+      printList(client);
+    }
+    return 0;
+  }
+
+  static String describe(JsonNode salvage) {
+    return ("The salvage at epoch %s gave up %s mentions and %s decisions of the snapshot before, and"
+            + " %s that were acknowledged and in no snapshot yet. Send the sources again:"
+            + " what survived is not changed by that.")
+        .formatted(
+            salvage.path("epoch"),
+            salvage.path("mentions"),
+            salvage.path("decisions"),
+            salvage.path("unpublished_mentions"));
+  }
+
+  private static JsonNode lost(CorefClient client) throws IOException, InterruptedException {
+    return client.get("/v1/salvage").path("lost");
+  }
+
+  private void consent(CorefClient client) throws IOException, InterruptedException {
+    try {
+      client.post("/v1/salvage?nodes_are_gone=" + nodesAreGone, "");
+    } catch (RefusedException e) {
+      if (e.status() != 409) {
+        throw e;
+      }
+      // Otherwise it has just been published.
+      JsonNode lost = lost(client);
+      if (lost.path("needs_salvage").asBoolean()) {
+        throw new BadInputException(lost.path("advice").asText());
+      }
+    }
+  }
+
+  private void printList(CorefClient client) throws IOException, InterruptedException {
+    Path file = Files.createTempFile("coref-salvage", ".tsv.gz");
+    try {
+      client.download("/v1/salvage/list", file);
+      try (Reader lines =
+          new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8)) {
+        lines.transferTo(spec.commandLine().getOut());
+        spec.commandLine().getOut().flush();
+      }
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+}

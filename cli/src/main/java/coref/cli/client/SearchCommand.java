@@ -1,0 +1,72 @@
+package coref.cli.client;
+
+import coref.cli.options.ClientOptions;
+import coref.cli.options.Ranges;
+import coref.model.mentions.MentionJson;
+import coref.query.NameQuery;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "search",
+    description = "The distinct people or companies with a name, and the filings that name each.")
+public final class SearchCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Parameters(arity = "1..*", paramLabel = "NAME", description = "Such as Maria Okafor.")
+  List<String> words;
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "person or company.")
+  String type;
+
+  @Option(
+      names = "--attr",
+      paramLabel = "KEY=VALUE",
+      description = "Only those with this attribute, such as city=Leeds.")
+  Map<String, String> attrs = new LinkedHashMap<>();
+
+  @Option(names = "--limit", paramLabel = "N", description = "The most entities. By default 10.")
+  int limit = 10;
+
+  @Option(
+      names = "--filings",
+      paramLabel = "N",
+      description = "The most mentions shown for each. By default 20.")
+  int filings = 20;
+
+  @Option(names = "--json", description = "Prints one JSON object for each entity.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Ranges.check("--limit", limit, 1, NameQuery.MAX_LIMIT);
+    Ranges.check("--filings", filings, 1, Integer.MAX_VALUE);
+    NameQuery query =
+        new NameQuery(
+            String.join(" ", words),
+            type == null ? null : MentionJson.type(type),
+            attrs,
+            limit,
+            /* similar= */ true);
+    Findings findings = Findings.of(service.client(PATIENCE), query, filings);
+    if (json) {
+      findings.entities().forEach(spec.commandLine().getOut()::println);
+    } else {
+      findings.print(spec.commandLine().getOut());
+    }
+    return 0;
+  }
+}

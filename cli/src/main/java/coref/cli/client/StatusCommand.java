@@ -1,0 +1,174 @@
+package coref.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cli.options.ClientOptions;
+import coref.server.client.FailureWatch;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "The newest snapshot, the backlog and the nodes.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final int MAX_LEDGERS_SHOWN = 20;
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Option(names = "--json", description = "Prints the answer of /v1/status.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode status = service.client(PATIENCE).get("/v1/status");
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(status);
+    } else {
+      print(status, out);
+    }
+    return 0;
+  }
+
+  /** A snapshot in one line. */
+  static String describe(JsonNode snapshot) {
+    return describe(snapshot, snapshot.path("settled").asBoolean() ? "settled" : "not settled yet");
+  }
+
+  private static String describe(JsonNode snapshot, String state) {
+    long quarantined = snapshot.path("quarantined").asLong();
+    String warning = " %d in quarantine, since epochs failed on them: see coref quarantine.";
+    return "Epoch %s: %s mentions in %s entities, %s.%s"
+        .formatted(
+            snapshot.path("epoch"),
+            snapshot.path("mentions"),
+            snapshot.path("entities"),
+            state,
+            quarantined == 0 ? "" : warning.formatted(quarantined));
+  }
+
+  static void print(JsonNode status, PrintWriter out) {
+    JsonNode snapshot = status.path("snapshot");
+    String failure = FailureWatch.describe(status.path("epochs"));
+    out.println(
+        failure == null ? describe(snapshot) : describe(snapshot, "OUT OF DATE") + "\n" + failure);
+    if (status.path("upgrading").asBoolean()) {
+      row(out, "upgrading", "from format " + status.path("format").asText() + "; queries wait");
+    }
+    row(out, "published", snapshot.path("published_at").asText());
+    row(out, "score", snapshot.path("score").asText());
+    String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";
+    row(out, "model", snapshot.path("model").asText("none yet") + refit);
+    row(out, "idle search", describeIdleSearch(status.path("idle_search")));
+    row(out, "conflicts", snapshot.path("conflicts").asText());
+    row(out, "waiting", status.path("waiting") + " mentions, of those sent to this node");
+    row(out, "shards", snapshot.path("shards").asText());
+    row(out, "copies", status.path("copies") + " of each mention");
+    JsonNode storage = status.path("storage");
+    if (!storage.isMissingNode()) {
+      row(out, "rebuilding", storage.path("short_of_copies") + " ledgers and shards lack a copy");
+      row(out, "refilling", storage.path("refilling").size() + " nodes");
+      row(
+          out,
+          "zookeeper",
+          "%d voters, led from %s"
+              .formatted(
+                  storage.path("voters").size(),
+                  storage.path("zookeeper_leader").asText("nowhere")));
+    }
+    printLost(status.path("lost"), out);
+    JsonNode distributor = status.path("distributor");
+    if (!distributor.isMissingNode()) {
+      row(out, "distributor", distributor.isNull() ? "none is elected" : activity(distributor));
+    }
+    if (failure == null && distributor.hasNonNull("last_error")) {
+      row(out, "PROBLEM", distributor.path("last_error").asText());
+    }
+    if (status.has("nodes")) {
+      out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
+      status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));
+    }
+  }
+
+  private static String describeIdleSearch(JsonNode idle) {
+    if (idle.path("pass").asLong() == 0) {
+      return "has not run";
+    }
+    return "pass %s, %s of %s slices done%s; gained %s in %s epochs"
+        .formatted(
+            idle.path("pass"),
+            idle.path("slices_done"),
+            idle.path("slices"),
+            idle.path("converged").asBoolean() ? ", converged" : "",
+            idle.path("gain"),
+            idle.path("epochs"));
+  }
+
+  private static void printLost(JsonNode lost, PrintWriter out) {
+    if (lost.hasNonNull("advice")) {
+      row(out, "LOST", lost.path("advice").asText());
+    }
+    for (JsonNode ledger : lost.path("ledgers").valueStream().limit(MAX_LEDGERS_SHOWN).toList()) {
+      String what =
+          ledger.hasNonNull("mentions")
+              ? ledger.path("mentions") + " mentions"
+              : ledger.hasNonNull("shard") ? "shard " + ledger.path("shard") : "the model";
+      row(
+          out,
+          "",
+          "%s %s: %s".formatted(ledger.path("kind").asText(), ledger.path("id").asText(), what));
+    }
+    if (lost.hasNonNull("last_salvage")) {
+      row(out, "salvaged", SalvageCommand.describe(lost.path("last_salvage")));
+    }
+  }
+
+  private static String activity(JsonNode distributor) {
+    String leader = "on " + distributor.path("leader").asText();
+    return distributor.hasNonNull("stage")
+        ? "%s, at the stage \"%s\" with %s new mentions"
+            .formatted(leader, distributor.path("stage").asText(), distributor.path("backlog"))
+        : leader + ", idle";
+  }
+
+  private static void printNode(
+      JsonNode node, JsonNode distributor, JsonNode storage, PrintWriter out) {
+    JsonNode id = node.path("id");
+    List<String> roles = new ArrayList<>();
+    if (distributor.path("leader").equals(id)) {
+      roles.add("distributor");
+    }
+    if (distributor.path("executors").valueStream().anyMatch(id::equals)) {
+      boolean slow = distributor.path("slow").valueStream().anyMatch(id::equals);
+      roles.add(slow ? "worker (slow)" : "worker");
+    }
+    if (storage.path("bookies").valueStream().anyMatch(node.path("address")::equals)) {
+      roles.add("bookie");
+    } else if (node.path("live").asBoolean() && !node.path("draining").asBoolean()) {
+      roles.add("BOOKIE DOWN OR FULL");
+    }
+    if (node.path("voter").asBoolean()) {
+      roles.add("voter");
+    }
+    String state = node.path("draining").asBoolean() ? "draining" : "up";
+    out.printf(
+        "%-12s %-22s %-9s %6s  %s%n",
+        id.asText(),
+        node.path("address").asText(),
+        node.path("live").asBoolean() ? state : "DOWN",
+        node.path("shards"),
+        String.join(", ", roles));
+  }
+
+  private static void row(PrintWriter out, String label, String value) {
+    out.printf("  %-12s %s%n", label, value);
+  }
+}

@@ -1,0 +1,80 @@
+package coref.cli.options;
+
+import coref.cluster.node.LocalCluster.Plan;
+import coref.model.mentions.BadInputException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** The options that {@code node} and {@code cluster up} share. */
+public final class NodeOptions {
+  /** Several, so that a lost node's work is spread, and the cluster has room to grow. */
+  private static final int SHARDS_PER_NODE = 4;
+
+  private static final int LOCAL_MEMORY_MB = 4096;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "Shards of a new cluster; it keeps them for life. Give as many as the cores that it is to"
+              + " grow to. Default: four for each seed or local node.")
+  public Integer shards;
+
+  @Option(
+      names = "--lost-after",
+      paramLabel = "SECONDS",
+      description = "How long a node may be away before it is replaced. Default: ${DEFAULT-VALUE}.")
+  int lostAfterSeconds = 30;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Cores that a node uses.")
+  Integer cores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "MB",
+      description = "Memory for all of a node's processes.")
+  Integer memoryMb;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A further setting: see docs/deploy.md.")
+  public Map<String, String> settings = new HashMap<>();
+
+  /** For nodes on this machine: small ones, unless the user says otherwise. */
+  public Plan plan(int nodes, Optional<Integer> port) {
+    return new Plan(
+        nodes,
+        port,
+        shardsFor(nodes),
+        coresOr(1),
+        memoryMbOr(LOCAL_MEMORY_MB),
+        lostAfterSeconds(),
+        settings);
+  }
+
+  public int shardsFor(int foundingNodes) {
+    return positive("--shards", shards, SHARDS_PER_NODE * foundingNodes);
+  }
+
+  public int coresOr(int fallback) {
+    return positive("--cores", cores, fallback);
+  }
+
+  public int memoryMbOr(int fallback) {
+    return positive("--memory", memoryMb, fallback);
+  }
+
+  public int lostAfterSeconds() {
+    return positive("--lost-after", lostAfterSeconds, 0);
+  }
+
+  private static int positive(String option, Integer given, int fallback) {
+    if (given != null && given < 1) {
+      throw new BadInputException("%s is %d; expected 1 or more.".formatted(option, given));
+    }
+    return given == null ? fallback : given;
+  }
+}

@@ -1,0 +1,14 @@
+package coref.cli.service;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "cluster",
+    description = "Starts, stops and looks after a cluster.",
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterDownCommand.class,
+      ClusterDrainCommand.class,
+      ClusterTokenCommand.class
+    })
+public final class ClusterCommand {}

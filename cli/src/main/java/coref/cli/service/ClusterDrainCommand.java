@@ -1,0 +1,65 @@
+package coref.cli.service;
+
+import coref.cluster.config.NodeConfig;
+import coref.cluster.storage.Drain;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "drain",
+    description = "Moves a node's data and duties to the others. Returns when it may be stopped.")
+final class ClusterDrainCommand implements Callable<Integer> {
+  private static final long POLL_MILLIS = 2_000;
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, description = "The folder of a node on this machine.")
+  Path dir;
+
+  @Option(names = "--id", description = "The node to drain. Default: the one in DIR.")
+  String id;
+
+  @Option(names = "--undo", description = "Puts the node back in service.")
+  boolean undo;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig via = NodeConfig.load(dir);
+    String node = id == null ? via.id() : id;
+    try (Drain drain = new Drain(via, node)) {
+      if (undo) {
+        drain.undo();
+      } else {
+        drain.begin();
+        await(drain, node);
+      }
+    }
+    spec.commandLine().getOut().println(node + (undo ? " is in service." : " may be stopped."));
+    return 0;
+  }
+
+  private void await(Drain drain, String node) throws InterruptedException {
+    PrintWriter progress = spec.commandLine().getErr();
+    while (true) {
+      try {
+        List<String> duties = drain.duties();
+        if (duties.isEmpty()) {
+          return;
+        }
+        progress.printf("%s is still needed for: %s%n", node, String.join(", ", duties));
+      } catch (IOException e) {
+        // To be expected when the node was ZooKeeper's leader.
+        progress.printf("Waiting for the cluster: %s%n", e.getMessage());
+      }
+      progress.flush();
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package coref.cli.service;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cli.options.NodeOptions;
+import coref.cli.options.Ranges;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.node.LocalCluster;
+import coref.cluster.node.LocalCluster.Listing;
+import coref.cluster.node.LocalCluster.Plan;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "up",
+    description = "Starts a cluster on this machine, or brings one back. Returns when it serves.")
+public final class ClusterUpCommand implements Callable<Integer> {
+  /** By name, since that class lists this command. Each {@code cluster.json} stores the name. */
+  private static final String MAIN_CLASS = "coref.cli.Main";
+
+  private static final int DEFAULT_NODES = 5;
+  private static final int PROBE_MILLIS = 5_000;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "3 or more. Default: as many as DIR has, or 5. More than it has adds nodes.")
+  Integer nodes;
+
+  @Option(names = "--dir", required = true, description = "Holds the nodes and cluster.json.")
+  Path dir;
+
+  @Option(
+      names = "--port",
+      description = "The first port of a new cluster; each node takes 16. Default: any free.")
+  Optional<Integer> port;
+
+  @Mixin NodeOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = new LocalCluster(dir);
+    int existing = cluster.nodes().size();
+    if (existing > 0 && options.shards != null) {
+      Ranges.requireSameShards(options.shards, cluster.nodes().get(0).shards(), dir);
+    }
+    int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
+    spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
+    Listing listing = up(cluster, options.plan(count, port));
+    PrintWriter out = spec.commandLine().getOut();
+    listing.nodes().forEach(node -> out.println(node.id() + "\t" + node.url()));
+    out.flush();
+    spec.commandLine().getErr().printf("The token is in %s%n", dir.resolve("cluster.json")).flush();
+    return 0;
+  }
+
+  /**
+   * Returns when every node serves. A cluster that was down and does not come up is stopped, unless
+   * it is upgrading: that would begin again.
+   */
+  public static Listing up(LocalCluster cluster, Plan plan)
+      throws IOException, InterruptedException {
+    cluster.plan(plan);
+    boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
+    try {
+      Listing listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
+      cluster.await(node -> probe(node) == Readiness.SERVING, PATIENCE);
+      return listing;
+    } catch (IOException e) {
+      if (cluster.nodes().stream().anyMatch(node -> probe(node) == Readiness.UPGRADING)) {
+        throw new IOException(
+            "The nodes are still upgrading their data, and go on with it. `coref status` says when they are done.",
+            e);
+      }
+      if (wasDown) {
+        cluster.stop();
+      }
+      throw e;
+    }
+  }
+
+  private enum Readiness {
+    SERVING,
+    UPGRADING,
+    NOT_READY
+  }
+
+  private static Readiness probe(NodeConfig node) {
+    try {
+      var request = (HttpURLConnection) URI.create(node.url() + "/readyz").toURL().openConnection();
+      request.setConnectTimeout(PROBE_MILLIS);
+      request.setReadTimeout(PROBE_MILLIS);
+      if (request instanceof HttpsURLConnection secure) {
+        // The probe stays on this machine and carries no token, so any certificate will do.
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        secure.setSSLSocketFactory(tls.getSocketFactory());
+        secure.setHostnameVerifier((host, session) -> host.equals(node.address().host()));
+      }
+      int status = request.getResponseCode();
+      boolean upgrading =
+          status == HttpURLConnection.HTTP_UNAVAILABLE
+              && new ObjectMapper()
+                  .readTree(request.getErrorStream())
+                  .path("upgrading")
+                  .asBoolean();
+      request.disconnect();
+      if (status == HttpURLConnection.HTTP_OK) {
+        return Readiness.SERVING;
+      }
+      return upgrading ? Readiness.UPGRADING : Readiness.NOT_READY;
+    } catch (IOException | GeneralSecurityException e) {
+      return Readiness.NOT_READY;
+    }
+  }
+}

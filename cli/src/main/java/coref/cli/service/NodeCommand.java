@@ -1,0 +1,92 @@
+package coref.cli.service;
+
+import com.sun.management.OperatingSystemMXBean;
+import coref.cli.options.NodeOptions;
+import coref.cluster.config.Address;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.node.Node;
+import coref.cluster.process.Child;
+import coref.model.mentions.BadInputException;
+import coref.server.node.DistributorMain;
+import coref.server.node.NodeServer;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node of a cluster, in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--dir", description = "The node's own folder.")
+  Path dir;
+
+  @Option(
+      names = "--seeds",
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "The three to five nodes that found the cluster. The same on every node.")
+  List<String> seeds;
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "Holds the cluster's secret. The same on every node.")
+  Path secretFile;
+
+  @Option(
+      names = "--host",
+      description = "Where this node listens, and others reach it. Default: ${DEFAULT-VALUE}.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--port",
+      description = "The first of its 16 ports, and that of HTTP. Default: ${DEFAULT-VALUE}.")
+  int port = Address.DEFAULT_PORT;
+
+  @Option(names = "--id", description = "Its name. Default: HOST-PORT.")
+  String id;
+
+  @Mixin NodeOptions options;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Takes everything from a file instead, such as node.json in a node's folder.")
+  Path config;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
+    Node.run(node, NodeCommand::roles);
+    return 0;
+  }
+
+  /** What a node runs besides its voter and its bookie. */
+  private static List<Child> roles(NodeConfig node) {
+    List<Child> roles = new ArrayList<>(NodeServer.children(node));
+    roles.addAll(DistributorMain.children(node));
+    return roles;
+  }
+
+  private NodeConfig fromFlags() {
+    if (dir == null || seeds == null || secretFile == null) {
+      throw new BadInputException("Give --dir, --seeds and --secret-file, or else --config.");
+    }
+    var machine = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return new NodeConfig(
+        id == null ? host + "-" + port : id,
+        dir.toAbsolutePath().normalize().toString(),
+        new Address(host, port),
+        seeds.stream().map(Address::parse).toList(),
+        secretFile.toAbsolutePath().toString(),
+        options.shardsFor(seeds.size()),
+        options.coresOr(Runtime.getRuntime().availableProcessors()),
+        options.memoryMbOr((int) (machine.getTotalMemorySize() >> 20)),
+        options.lostAfterSeconds(),
+        options.settings);
+  }
+}

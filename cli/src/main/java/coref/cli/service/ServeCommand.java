@@ -1,0 +1,132 @@
+package coref.cli.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cli.options.ClientOptions;
+import coref.cli.options.Ranges;
+import coref.cluster.config.Address;
+import coref.cluster.config.Secret;
+import coref.distributor.EpochLoop;
+import coref.inference.dataflow.Sharding;
+import coref.model.mentions.BadInputException;
+import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.Listener;
+import coref.server.local.LocalService;
+import coref.server.local.LocalService.Settings;
+import coref.store.local.LocalStorage;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "serve",
+    description = "The whole service in one process, on local files.",
+    showDefaultValues = true)
+public final class ServeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where all is kept.")
+  Path dir;
+
+  @Option(names = "--port", paramLabel = "P", description = "0 for any that is free.")
+  int port = Address.DEFAULT_PORT;
+
+  @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on.")
+  String host = "127.0.0.1";
+
+  @Option(names = "--tls-cert", paramLabel = "PEM", description = "A certificate chain, for HTTPS.")
+  Path certificate;
+
+  @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key.")
+  Path key;
+
+  @Option(names = "--threads", paramLabel = "N", description = "How many sample at once.")
+  int threads = Settings.DEFAULT.threads();
+
+  @Option(names = "--shards", paramLabel = "N", description = "How many a new folder gets.")
+  int shards = Settings.DEFAULT.shards();
+
+  @Option(
+      names = "--retention",
+      paramLabel = "SECONDS",
+      description = "How long a snapshot is kept after the next.")
+  long retention = Settings.DEFAULT.retention().toSeconds();
+
+  @Option(
+      names = "--backlog",
+      paramLabel = "N",
+      description = "How many mentions may wait for each shard. A small heap lowers it.")
+  long backlog = Limits.DEFAULT.backlogPerShard();
+
+  @Option(
+      names = "--idle-search",
+      paramLabel = "SECONDS|off",
+      description =
+          "How long nothing has to arrive before the search goes over old entities again.")
+  String idleSearch = EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Listener listener = new Listener(host, port, certificate, key);
+    Settings settings = settings();
+    if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
+      try (LocalStorage storage = LocalStorage.open(dir, shards)) {
+        Ranges.requireSameShards(shards, storage.pointer().latest().sharding().shards(), dir);
+      }
+    }
+    Optional<String> given = ClientOptions.tokenIfSet();
+    Path tokenFile = dir.resolve("token");
+    String token = given.isPresent() ? given.get() : tokenIn(tokenFile);
+    try (LocalService service = new LocalService(dir, listener, token, settings)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service)));
+      PrintWriter err = spec.commandLine().getErr();
+      err.printf("This keeps one fsynced copy of your data, in %s; a cluster keeps three.%n", dir);
+      err.println(
+          given.isPresent()
+              ? "The admin token is the one in COREF_TOKEN."
+              : "For the admin token: export COREF_TOKEN=$(cat " + tokenFile + ")");
+      err.println("For the pages, open the address below in a browser.");
+      spec.commandLine().getOut().println("Serving at " + service.url());
+      service.await();
+    }
+    return 0;
+  }
+
+  private Settings settings() {
+    if (Files.exists(dir) && !Files.isDirectory(dir)) {
+      throw new BadInputException(dir + " is a file; --dir takes a folder.");
+    }
+    Ranges.check("--shards", shards, 1, Sharding.BUCKETS);
+    Ranges.check("--threads", threads, 1, 4096);
+    Ranges.check("--retention", retention, 0, Integer.MAX_VALUE);
+    Ranges.check("--backlog", backlog, 1, Integer.MAX_VALUE);
+    return new Settings(
+        shards,
+        threads,
+        Duration.ofSeconds(retention),
+        Limits.DEFAULT.withBacklogPerShard(backlog),
+        EpochLoop.Settings.parseIdleDelay(idleSearch));
+  }
+
+  private static String tokenIn(Path file) throws IOException {
+    Secret.readOrCreate(file);
+    return Files.readString(file, UTF_8).strip();
+  }
+
+  private static void close(LocalService service) {
+    try {
+      service.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package coref.cli.tools;
+
+import coref.inference.batch.FileSource;
+import coref.inference.batch.LocalFile;
+import coref.inference.batch.Resolver;
+import coref.inference.context.Counts;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Tally;
+import coref.inference.moves.Effort;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.sampler.Sampler;
+import coref.inference.sampler.Tactics;
+import coref.inference.schema.Resolution;
+import coref.inference.subentities.Part;
+import coref.inference.subentities.Whole;
+import coref.model.Model;
+import coref.model.codec.Hashes;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.MentionFiles;
+import coref.tools.bench.Baseline;
+import coref.tools.evaluation.AssignmentFile;
+import coref.tools.evaluation.Evaluation;
+import coref.tools.evaluation.Scores.Measure;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "ablate",
+    description =
+        "Score and F1 after each round, for the search and the paper's baselines, as CSV.")
+public final class AblateCommand implements Runnable {
+  private static final double[] TEMPERATURES = {0.125, 0.25, 0.5, 1, 2, 4, 8, 16};
+  private static final double[] REHEATED_FROM = {0, 1, 3, 8};
+  private static final int REHEATED_SWEEPS = 5;
+  private static final long WORK_PER_MENTION = 200;
+
+  @Spec CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "FILE", description = "Mentions, as NDJSON.")
+  Path file;
+
+  @Parameters(index = "1", paramLabel = "TRUTH.tsv", description = "Each mention's true entity.")
+  Path truthFile;
+
+  @Option(
+      names = "--baselines",
+      split = ",",
+      description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
+  List<Baseline> baselines = List.of(Baseline.values());
+
+  @Option(names = "--shards", description = "Default: ${DEFAULT-VALUE}.")
+  int shards = 64;
+
+  @Option(names = "--seconds", description = "CPU time for each. Default: ${DEFAULT-VALUE}.")
+  double seconds = 30;
+
+  @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
+  long seed;
+
+  @Option(names = "--acceptance", description = "Prints acceptance against temperature instead.")
+  boolean acceptance;
+
+  @Option(names = "--idle-passes", description = "Of the idle search, after one has settled.")
+  int idlePasses;
+
+  @Option(
+      names = "--annealing",
+      description = "Prints what annealing adds to greedy moves, at each temperature, instead.")
+  boolean annealing;
+
+  @Override
+  public void run() {
+    Map<String, Long> truth = new HashMap<>();
+    new AssignmentFile(truthFile).forEach((id, entity) -> truth.put(id, Hashes.of(entity)));
+    Model model;
+    // One model for all. Finding it also warms the compiler, which would otherwise tax the first.
+    try (Resolver resolver = new Resolver(shards, 1, Settings.STANDARD, null)) {
+      resolver.resolve(new FileSource(List.of(LocalFile.of(file))));
+      model = resolver.model();
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    if (acceptance) {
+      printAcceptance(model, out);
+    } else if (annealing) {
+      printAnnealing(model, truth, out);
+    } else {
+      out.println(
+          "baseline,round,cpu_s,proposals,accepted,moved_mentions,score,precision,recall,f1");
+      baselines.forEach(baseline -> printRounds(baseline, model, truth, out));
+    }
+    out.flush();
+  }
+
+  private void printRounds(
+      Baseline baseline, Model model, Map<String, Long> truth, PrintWriter out) {
+    try (Resolver resolver =
+        new Resolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
+      double spent = 0;
+      boolean settled = false;
+      int passes = 0;
+      for (int round = 1; spent < seconds && (!settled || passes < idlePasses); round++) {
+        double start = cpuSeconds();
+        Resolution resolution =
+            round == 1
+                ? resolver.advance(new FileSource(List.of(LocalFile.of(file))), false)
+                : settled ? resolver.searchAgain(++passes, 1) : resolver.advance();
+        spent += cpuSeconds() - start;
+        settled = baseline.settles() && resolution.settled();
+        Tally totals = resolver.totals();
+        Measure quality = quality(resolver, truth);
+        out.printf(
+            Locale.ROOT,
+            "%s,%d,%.2f,%d,%d,%d,%d,%.4f,%.4f,%.4f%n",
+            baseline.label() + (passes > 0 ? "+idle" : ""),
+            round,
+            spent,
+            totals.get(Counts.PROPOSALS),
+            totals.get(Counts.ACCEPTED),
+            totals.get(Counts.MOVED_MENTIONS),
+            resolution.score(),
+            quality.precision(),
+            quality.recall(),
+            quality.f1());
+      }
+    }
+  }
+
+  private Measure quality(Resolver resolver, Map<String, Long> truth) {
+    Evaluation evaluation = new Evaluation();
+    resolver.forEachAssignment(
+        (id, entity) -> {
+          if (!truth.containsKey(id)) {
+            throw new BadInputException(truthFile + ": mention \"" + id + "\" is missing; add it");
+          }
+          evaluation.add(truth.get(id), entity);
+        });
+    return evaluation.scores().bCubed();
+  }
+
+  /** One worker owns everything and settles; then it samples at rising temperatures. */
+  private void printAcceptance(Model model, PrintWriter out) {
+    List<Whole> singletons = new ArrayList<>();
+    MentionFiles.read(file, m -> singletons.add(Whole.of(Part.arrival(0, model.summarize(m)))));
+    OwnedEntities entities = new OwnedEntities(model, singletons);
+    Sampler settling = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+    settling.anneal();
+    settling.settle();
+    out.println("temperature,acceptance,score");
+    for (double temperature : TEMPERATURES) {
+      Effort effort = new Effort();
+      Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, effort);
+      for (int sweep = 0; sweep < 5; sweep++) {
+        sampler.sweep(temperature);
+      }
+      double accepted = effort.accepted() / (5.0 * entities.parts());
+      out.printf(Locale.ROOT, "%s,%.5f,%d%n", temperature, accepted, entities.score());
+    }
+  }
+
+  /** One worker owns everything and settles greedily; then each temperature gets the same work. */
+  private void printAnnealing(Model model, Map<String, Long> truth, PrintWriter out) {
+    List<Part> parts = new ArrayList<>();
+    List<Long> labels = new ArrayList<>();
+    MentionFiles.read(
+        file,
+        mention -> {
+          parts.add(Part.arrival(parts.size(), model.summarize(mention)));
+          labels.add(truth.get(mention.id()));
+        });
+    out.println("temperature,score,precision,recall,f1");
+    for (double temperature : REHEATED_FROM) {
+      OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
+      Sampler placing = new Sampler(entities, new Tactics(true, true, 0, 1), seed, new Effort());
+      placing.place();
+      placing.settle();
+      Tactics tactics = new Tactics(true, true, temperature, REHEATED_SWEEPS, temperature > 0);
+      Effort effort = new Effort();
+      for (int run = 1; effort.work() < WORK_PER_MENTION * parts.size(); run++) {
+        Sampler sampler = new Sampler(entities, tactics, seed + run, effort);
+        sampler.reconsiderAll();
+        sampler.settle();
+        effort.score(parts.size() / 100 + 1); // So that it ends even if there is nothing to try.
+      }
+      Evaluation evaluation = new Evaluation();
+      for (Whole entity : entities.entities()) {
+        long id = entity.parts().get(0).handle();
+        entity.parts().forEach(part -> evaluation.add(labels.get((int) part.handle()), id));
+      }
+      Measure quality = evaluation.scores().bCubed();
+      out.printf(
+          Locale.ROOT,
+          "%s,%d,%.4f,%.4f,%.4f%n",
+          temperature,
+          entities.score(),
+          quality.precision(),
+          quality.recall(),
+          quality.f1());
+    }
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1000.0;
+  }
+}

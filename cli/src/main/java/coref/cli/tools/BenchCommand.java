@@ -1,0 +1,216 @@
+package coref.cli.tools;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import coref.cli.options.ClientOptions;
+import coref.cli.options.NodeOptions;
+import coref.cli.options.Ranges;
+import coref.cli.service.ClusterUpCommand;
+import coref.cluster.node.LocalCluster;
+import coref.model.mentions.BadInputException;
+import coref.tools.bench.LocalNodes;
+import coref.tools.bench.MainJob;
+import coref.tools.bench.Result;
+import coref.tools.bench.ResultText;
+import coref.tools.bench.Service;
+import coref.tools.corpus.CorpusPart;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    description = {
+      "Times the overnight catch-up on a generated corpus while analysts ask, and checks the answers.",
+      "Exits with 1 if a check fails. See bench/README.md."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin RecipeOptions corpus;
+  @Mixin NodeOptions nodeOptions;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Starts this many nodes on this machine, and stops them afterwards.")
+  Integer nodes;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Keeps those nodes' data, so that the next run goes on from it.")
+  Path dir;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Their first port. Default: any that are free.")
+  Optional<Integer> port = Optional.empty();
+
+  @Option(
+      names = "--first-cpu",
+      paramLabel = "C",
+      description = "Pins each of them to CPUs of its own, from this one on, with taskset.")
+  Integer firstCpu;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description =
+          "The gateways of a running service instead. The token is read from COREF_TOKEN.")
+  List<URI> urls;
+
+  @Option(
+      names = "--total-cores",
+      paramLabel = "N",
+      description = "The cores of all that service's nodes.")
+  Integer totalCores;
+
+  @Option(
+      names = "--queries",
+      paramLabel = "N",
+      description = "Queries a second. Default: ${DEFAULT-VALUE}.")
+  int queries = 2000;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Of queries before the first day. Default: ${DEFAULT-VALUE}.")
+  int warmUp = 20;
+
+  @Option(
+      names = "--pace",
+      paramLabel = "N",
+      description =
+          "After the days, sends this many mentions a second, and times how soon each is found.")
+  int pace;
+
+  @Option(
+      names = "--pace-seconds",
+      paramLabel = "SECONDS",
+      description = "Default: ${DEFAULT-VALUE}.")
+  int paceSeconds = 60;
+
+  @Option(
+      names = "--no-verify",
+      description = "Leaves out the export, and with it the score and F1.")
+  boolean unverified;
+
+  @Option(
+      names = "--quality",
+      description =
+          "Also compares with resolving from scratch, in this process, and checks that ids last.")
+  boolean quality;
+
+  @Option(
+      names = "--tmp",
+      paramLabel = "DIR",
+      description = "For the days' files and the export. Default: ${DEFAULT-VALUE}.")
+  Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--part",
+      paramLabel = "I",
+      description = "Sends only this part of the base and of each day, counted from 0.")
+  int part;
+
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "How many clients share the sending. Start them together.")
+  int parts = 1;
+
+  @Option(names = "--json", description = "Prints JSON, and the tables on standard error.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    MainJob.Plan plan = plan();
+    Path scratch = Files.createTempDirectory(temporary, "coref-bench");
+    Result result;
+    try (Cleanup cleanup = new Cleanup()) {
+      cleanup.add(() -> MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE));
+      Service service =
+          nodes == null
+              ? new Service(urls, ClientOptions.token(), totalCores, () -> Duration.ZERO)
+              : startNodes(dir == null ? scratch.resolve("cluster") : dir, cleanup);
+      result = new MainJob(service, plan, scratch, this::log).run();
+    }
+    print(result);
+    return result.failures().isEmpty() ? 0 : 1;
+  }
+
+  private MainJob.Plan plan() {
+    if ((nodes == null) == (urls == null) || (urls == null) != (totalCores == null)) {
+      throw new BadInputException(
+          "Give either --nodes to start a cluster, or --url and --total-cores for a running one.");
+    }
+    if (totalCores != null) {
+      Ranges.check("--total-cores", totalCores, 1, Integer.MAX_VALUE);
+    }
+    Ranges.check("--queries", queries, 0, 1_000_000);
+    Ranges.check("--warm-up", warmUp, 0, 3600);
+    Ranges.check("--pace", pace, 0, 100_000);
+    Ranges.check("--pace-seconds", paceSeconds, 1, 86_400);
+    if (parts > 1 && (nodes != null || pace > 0 || quality || !unverified)) {
+      throw new BadInputException(
+          "--parts needs --url and --no-verify, and goes with neither --pace nor --quality. bench/ladder/check verifies in slices.");
+    }
+    return new MainJob.Plan(
+        corpus.recipe(),
+        new CorpusPart(part, parts),
+        queries,
+        warmUp,
+        pace,
+        paceSeconds,
+        !unverified,
+        quality);
+  }
+
+  private Service startNodes(Path folder, Cleanup cleanup)
+      throws IOException, InterruptedException {
+    log("starting " + nodes + " nodes in " + folder);
+    LocalCluster cluster = new LocalCluster(folder);
+    // A day has to pass without it, and it would run up the CPU time between days.
+    nodeOptions.settings.putIfAbsent("idle-search", "off");
+    LocalCluster.Plan plan = nodeOptions.plan(nodes, port);
+    cluster.plan(plan);
+    cleanup.add(cluster::stop);
+    LocalCluster.Listing listing = ClusterUpCommand.up(cluster, plan);
+    LocalNodes processes = new LocalNodes(cluster);
+    if (firstCpu != null) {
+      processes.pin(firstCpu);
+    }
+    List<URI> gateways = listing.nodes().stream().map(node -> URI.create(node.url())).toList();
+    return new Service(gateways, listing.token(), processes.cores(), processes::cpu);
+  }
+
+  private void print(Result result) throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      ObjectMapper mapper =
+          new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      out.println(mapper.writerWithDefaultPrettyPrinter().writeValueAsString(result));
+      out.flush();
+    }
+    new ResultText(json ? spec.commandLine().getErr() : out).print(result);
+  }
+
+  private void log(String message) {
+    spec.commandLine().getErr().printf("%s%n", message).flush();
+  }
+}

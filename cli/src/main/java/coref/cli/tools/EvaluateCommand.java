@@ -1,0 +1,136 @@
+package coref.cli.tools;
+
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.CorpusFolder;
+import coref.tools.evaluation.AssignmentFile;
+import coref.tools.evaluation.CorpusSlice;
+import coref.tools.evaluation.DayEvaluation;
+import coref.tools.evaluation.Evaluation;
+import coref.tools.evaluation.FalseMerge;
+import coref.tools.evaluation.FileEvaluation;
+import coref.tools.evaluation.Scores;
+import coref.tools.evaluation.Scores.Measure;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "evaluate", description = "Pairwise and B-cubed precision, recall and F1.")
+public final class EvaluateCommand implements Runnable {
+  @Spec CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "TRUTH.tsv", description = "Each mention's true entity.")
+  Path truth;
+
+  @Parameters(index = "1", paramLabel = "PREDICTED.tsv", description = "The assignment to score.")
+  Path predicted;
+
+  @Option(
+      names = "--subset",
+      description = "Scores only the predicted mentions, such as a base without its days.")
+  boolean subset;
+
+  @Option(names = "--json", description = "Prints one JSON object instead of a table.")
+  boolean json;
+
+  @Option(
+      names = "--day",
+      paramLabel = "D",
+      description =
+          "For a generated corpus that is assigned up to day D (0 for the base alone): also scores"
+              + " that day, what it touched and revised, the hot name and the giant.")
+  Integer day;
+
+  @Override
+  public void run() {
+    PrintWriter out = spec.commandLine().getOut();
+    if (day == null) {
+      Evaluation evaluation = FileEvaluation.read(truth, predicted, subset);
+      Scores scores = evaluation.scores();
+      FalseMerge worst = evaluation.worstMerge();
+      out.println(json ? json(scores, "," + json(worst)) : table(scores) + line(worst));
+    } else {
+      out.println(describe(slices(), json));
+    }
+    out.flush();
+  }
+
+  private Map<CorpusSlice, Scores> slices() {
+    Corpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
+    DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
+    new AssignmentFile(predicted).forEach(evaluation::add);
+    return evaluation.scores();
+  }
+
+  static String describe(Map<CorpusSlice, Scores> slices, boolean json) {
+    StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
+    slices.forEach(
+        (slice, scores) ->
+            all.add(
+                json
+                    ? '"' + slice.label() + "\":" + json(scores, "")
+                    : slice.label() + ": " + table(scores)));
+    return all.toString();
+  }
+
+  private static String table(Scores scores) {
+    String row = "%9.4f %9.4f %9.4f";
+    return format(
+        scores,
+        "%d mentions, %d true entities, %d predicted%n"
+            + "          precision    recall        F1%npairwise  %s%nB-cubed   %s",
+        row);
+  }
+
+  private static String json(Scores scores, String more) {
+    return format(
+        scores,
+        "{\"mentions\":%d,\"true_entities\":%d,\"predicted_entities\":%d,"
+            + "\"pairwise\":%s,\"b_cubed\":%s"
+            + more
+            + "}",
+        "{\"precision\":%.6f,\"recall\":%.6f,\"f1\":%.6f}");
+  }
+
+  private static String json(FalseMerge worst) {
+    return String.format(
+        Locale.ROOT,
+        "\"worst_false_merge\":{\"mentions\":%d,\"true_entities\":%d,\"misplaced\":%d}",
+        worst.mentions(),
+        worst.trueEntities(),
+        worst.misplaced());
+  }
+
+  private static String line(FalseMerge worst) {
+    if (worst.misplaced() == 0) {
+      return System.lineSeparator() + "worst false merge: none";
+    }
+    return String.format(
+        Locale.ROOT,
+        "%nworst false merge: %d mentions of %d true entities, %d outside the largest",
+        worst.mentions(),
+        worst.trueEntities(),
+        worst.misplaced());
+  }
+
+  private static String format(Scores scores, String whole, String measure) {
+    return String.format(
+        Locale.ROOT,
+        whole,
+        scores.mentions(),
+        scores.trueEntities(),
+        scores.predictedEntities(),
+        format(scores.pairwise(), measure),
+        format(scores.bCubed(), measure));
+  }
+
+  private static String format(Measure measure, String layout) {
+    return String.format(Locale.ROOT, layout, measure.precision(), measure.recall(), measure.f1());
+  }
+}

@@ -1,0 +1,72 @@
+package coref.cli.tools;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.tools.corpus.Corpus;
+import coref.tools.corpus.CorpusPart;
+import coref.tools.evaluation.SharedEvaluation;
+import coref.tools.evaluation.SharedEvaluation.Share;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "evaluate-shares",
+    description = {
+      "Evaluates an assignment of a generated corpus that is too large for one machine.",
+      "bench/ladder/check runs these steps. See docs/corpus.md."
+    })
+public final class EvaluateSharesCommand {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  static final class Machine {
+    @Option(names = "--part", required = true, paramLabel = "I", description = "Counted from 0.")
+    int part;
+
+    @Option(names = "--parts", required = true, paramLabel = "N", description = "The machines.")
+    int parts;
+  }
+
+  @Spec CommandSpec spec;
+
+  @Command(description = "Step 1, on each machine: deals its assignments into OUT/share-N.")
+  void split(
+      @Mixin RecipeOptions corpus,
+      @Mixin Machine machine,
+      @Option(names = "--out", required = true, paramLabel = "OUT") Path out,
+      @Parameters(arity = "1..*", paramLabel = "ASSIGNMENTS.tsv") List<Path> files)
+      throws IOException {
+    new SharedEvaluation(new Corpus(corpus.recipe()))
+        .split(files, new CorpusPart(machine.part, machine.parts), out);
+  }
+
+  @Command(description = "Step 2, for each share, with the files from all machines: prints sums.")
+  void score(@Mixin Machine machine, @Parameters(paramLabel = "SHARE") Path folder)
+      throws IOException {
+    Share share = SharedEvaluation.score(folder, new CorpusPart(machine.part, machine.parts));
+    print(JSON.writeValueAsString(share));
+  }
+
+  @Command(description = "Step 3: adds the files of sums, and prints the scores as JSON.")
+  void add(
+      @Mixin RecipeOptions corpus,
+      @Parameters(arity = "1..*", paramLabel = "SUMS.json") List<Path> files)
+      throws IOException {
+    List<Share> shares = new ArrayList<>();
+    for (Path file : files) {
+      shares.add(JSON.readValue(file.toFile(), Share.class));
+    }
+    SharedEvaluation evaluation = new SharedEvaluation(new Corpus(corpus.recipe()));
+    print(EvaluateCommand.describe(evaluation.add(shares), /* json= */ true));
+  }
+
+  private void print(String line) {
+    spec.commandLine().getOut().printf("%s%n", line).flush();
+  }
+}

@@ -1,0 +1,86 @@
+package coref.cli;
+
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Dependencies point one way only, between modules and between packages, and packages are small.
+ */
+final class ArchitectureTest {
+  private static final int MAX_CLASSES_PER_PACKAGE = 25;
+
+  private static final Pattern USE =
+      Pattern.compile(
+          "^import (?:static )?(?:coref\\.(\\w+)|org\\.apache\\.(spark|bookkeeper|zookeeper|curator))\\.",
+          Pattern.MULTILINE);
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("coref");
+
+  /** Each framework stays in its module, and only the commands may use the tools. */
+  @ParameterizedTest
+  @CsvSource({
+    "model,       model",
+    "inference,   model inference",
+    "spark,       model inference spark",
+    "store,       model inference store",
+    "query,       model inference store query",
+    "distributor, model inference store query distributor",
+    "cluster,     model inference store distributor cluster spark bookkeeper zookeeper curator",
+    "server,      model inference store query distributor cluster server curator",
+    "batch,       model inference store spark batch",
+    "tools,       model inference store cluster server tools",
+    "cli,         model inference store query distributor cluster server batch tools cli curator",
+  })
+  void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {
+    List<String> used = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        USE.matcher(Files.readString(file))
+            .results()
+            .forEach(use -> used.add(use.group(1) == null ? use.group(2) : use.group(1)));
+      }
+    }
+    assertThat(used.stream().distinct()).isNotEmpty().isSubsetOf(allowed.split(" "));
+  }
+
+  @Test
+  void noPackagesDependOnEachOtherInACircle() {
+    slices().matching("coref.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void everyPackageIsSmallAndSaysWhatItIsFor() {
+    assertThat(
+            CLASSES.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getName().endsWith("package-info"))
+                .collect(groupingBy(JavaClass::getPackageName, counting())))
+        .containsKey("coref.model.factors")
+        .allSatisfy(
+            (name, classes) -> {
+              assertThat(classes).as(name).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE);
+              String module = name.split("\\.", -1)[1];
+              Path folder = Path.of("..", module, "src", "main", "java", name.replace('.', '/'));
+              assertThat(folder.resolve("package-info.java")).exists();
+            });
+  }
+}

@@ -1,0 +1,96 @@
+package coref.cluster.bookkeeper.bookie;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.bookkeeper.LedgerCensus;
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
+import coref.cluster.placement.Destinations;
+import coref.cluster.placement.Placements;
+import coref.cluster.process.Child;
+import coref.cluster.process.Jvm;
+import coref.cluster.zookeeper.Membership;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The bookie's process: it stores entries, and looks after the {@link Copies} of its ledgers. */
+public final class BookieMain {
+  private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
+  private static final String CLUSTER_ID = "/coref/id";
+  private static final long CHECK_EVERY_MILLIS = 1_000;
+
+  private BookieMain() {}
+
+  public static Child child() {
+    return Child.everywhere(
+        "bookie", BookieMain.class, 160, "-XX:MaxDirectMemorySize=256m", Jvm.QUICK_COMPILER_ONLY);
+  }
+
+  public static void main(String[] args) throws Exception {
+    NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    Ledgers ledgers = connect(node);
+    checkCluster(node, ledgers);
+    new LedgerCensus(ledgers).setRefilling(node.address(), true);
+    LocalBookie bookie;
+    try {
+      bookie = LocalBookie.start(node, ledgers);
+    } catch (IOException | RuntimeException e) {
+      startAfreshIfSafe(node, ledgers);
+      throw e;
+    }
+    LOG.info("The bookie is up");
+    CuratorFramework curator = ZooKeepers.connect(node);
+    Membership membership = new Membership(curator);
+    ledgers.prefer(new Destinations(new Placements(curator), membership));
+    Thread keeper = new Thread(new Copies(node, ledgers, bookie, membership));
+    keeper.setDaemon(true);
+    keeper.start();
+    BookieServer server = bookie.server();
+    while (server.isRunning() && keeper.isAlive()) {
+      Thread.sleep(CHECK_EVERY_MILLIS);
+    }
+    Runtime.getRuntime().halt(1);
+  }
+
+  /** A bookie exits if it cannot register, so its requests wait for ZooKeeper however long. */
+  private static Ledgers connect(NodeConfig node) {
+    while (true) {
+      try {
+        return Ledgers.connect(node, RenewingZooKeeper.FOR_EVER);
+      } catch (IOException e) {
+        LOG.info("Waiting for ZooKeeper");
+      }
+    }
+  }
+
+  /** A bookie deletes each ledger that ZooKeeper does not list: under another cluster's, all. */
+  private static void checkCluster(NodeConfig node, Ledgers ledgers) throws Exception {
+    byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
+    Ledgers.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
+    String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
+    Path file = Bookies.folder(node).resolve("cluster-id");
+    if (!DurableFiles.readChecked(file).orElse(id).equals(id)) {
+      throw new IOException(
+          "%s holds another cluster's data. Check --seeds, or move the folder away."
+              .formatted(file.getParent()));
+    }
+    DurableFiles.replaceChecked(file, id);
+  }
+
+  /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
+  private static void startAfreshIfSafe(NodeConfig node, Ledgers ledgers) throws IOException {
+    if (new LedgerCensus(ledgers).on(node.address()) == 0) {
+      LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
+      DurableFiles.deleteTree(Bookies.folder(node));
+    }
+  }
+}

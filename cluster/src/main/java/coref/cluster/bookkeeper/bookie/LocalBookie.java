@@ -1,0 +1,136 @@
+package coref.cluster.bookkeeper.bookie;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Port;
+import coref.cluster.patches.bookkeeper.BlobBookie;
+import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.BookieStorage;
+import coref.cluster.patches.bookkeeper.FolderLedgerManager;
+import coref.cluster.patches.bookkeeper.PromptRegistration;
+import coref.cluster.zookeeper.ZooKeepers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.stats.StatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+
+/**
+ * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
+ * that check, and an empty one is welcome, since {@link Copies} refills both.
+ */
+public record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
+  private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
+  private static final long MB = 1 << 20;
+
+  /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
+  private static final long RESERVE_BYTES = 256 * MB;
+
+  /** The ledgers that it has any entry of. */
+  List<Long> ledgers() throws IOException {
+    return ledgersIn(storage);
+  }
+
+  private static List<Long> ledgersIn(BookieStorage storage) throws IOException {
+    List<Long> ids = new ArrayList<>();
+    storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ids::add);
+    return ids;
+  }
+
+  static LocalBookie start(NodeConfig node, Ledgers ledgers) throws IOException {
+    for (String name : List.of("journal", "ledgers")) {
+      DurableFiles.sync(
+          Files.createDirectories(Bookies.folder(node).resolve(name).resolve("current")));
+      DurableFiles.sync(Bookies.folder(node).resolve(name));
+    }
+    Files.createDirectories(BlobFiles.folder(node));
+    DurableFiles.sync(Bookies.folder(node));
+    DurableFiles.sync(Bookies.folder(node).getParent());
+    ServerConfiguration settings = settings(node);
+    return ZooKeepers.call(
+        () -> {
+          var allocator = BookieResources.createAllocator(settings);
+          DiskChecker disk = BookieResources.createDiskChecker(settings);
+          LedgerDirsManager dirs =
+              BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
+          BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
+          var folders =
+              new FolderLedgerManager(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
+          storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
+          storage.setCheckpointSource(CheckpointSource.DEFAULT);
+          var registration = new PromptRegistration(settings, ledgers.zooKeeper());
+          var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator);
+          BookieServer server =
+              new BookieServer(
+                  settings, bookie, NO_STATS, allocator, new UncleanShutdownDetectionImpl(dirs));
+          server.start();
+          if (!server.isRunning()) {
+            throw new IOException("The bookie could not replay its journal: see logs/bookie.log");
+          }
+          return new LocalBookie(Bookies.id(node.address()), server, storage);
+        });
+  }
+
+  private static ServerConfiguration settings(NodeConfig node) throws IOException {
+    ServerConfiguration settings = new ServerConfiguration();
+    settings.setMetadataServiceUri(Ledgers.METADATA_URI);
+
+    settings.setAdvertisedAddress(node.address().host()).setAllowLoopback(true);
+    // Any name makes it bind the advertised address; without one it binds every interface.
+    settings.setListeningInterface("default");
+    settings.setBookiePort(node.address().port(Port.BOOKIE));
+    settings.setBookieAuthProviderFactoryClass(SASLBookieAuthProviderFactory.class.getName());
+    settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
+    settings.setNumHighPriorityWorkerThreads(1);
+
+    settings.setJournalDirName(Bookies.folder(node).resolve("journal").toString());
+    settings.setJournalSyncData(true).setJournalFlushWhenQueueEmpty(true);
+    settings.setMaxJournalSizeMB(32).setMaxBackupJournals(0).setJournalMaxMemorySizeMb(32);
+    settings.setProperty("journalPreAllocSizeMB", 4);
+
+    settings.setLedgerDirNames(new String[] {Bookies.folder(node).resolve("ledgers").toString()});
+    settings.setLedgerStorageClass(BookieStorage.class.getName());
+    settings.setFlushInterval(10_000);
+    settings.setProperty("dbStorage_writeCacheMaxSizeMb", 32);
+    settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 8);
+    settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+    settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);
+    settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
+    reclaimSoon(settings);
+    keepReserve(settings, Files.getFileStore(Bookies.folder(node)).getTotalSpace());
+    return settings;
+  }
+
+  /** Most ledgers live for minutes. Small entry logs then die whole, or are cheap to compact. */
+  private static void reclaimSoon(ServerConfiguration settings) {
+    settings.setEntryLogSizeLimit(16 * MB);
+    settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
+    settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
+    settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);
+    settings.setMajorCompactionThreshold(0.85).setMajorCompactionInterval(60);
+    settings.setIsForceGCAllowWhenNoSpace(true);
+  }
+
+  /** The bookie turns read-only when only the reserve is left, and back at one and a half. */
+  private static void keepReserve(ServerConfiguration settings, long diskBytes) {
+    float reserve = (float) Math.min(0.1, (double) RESERVE_BYTES / diskBytes);
+    settings.setDiskUsageThreshold(1 - reserve);
+    settings.setDiskUsageWarnThreshold(1 - 2 * reserve);
+    settings.setDiskLowWaterMarkUsageThreshold(1 - 1.5f * reserve);
+    settings.setDiskCheckInterval(1_000);
+  }
+}

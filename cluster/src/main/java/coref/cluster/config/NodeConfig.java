@@ -1,0 +1,144 @@
+package coref.cluster.config;
+
+import static coref.distributor.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.BadInputException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All that a node and its children are told. The supervisor saves it in the node's folder, and
+ * gives each child that folder as its first argument.
+ *
+ * @param id the node's name, unique in the cluster
+ * @param seeds the nodes that found the cluster, the same on every node. Later they are only a way
+ *     to find it
+ * @param shards how many shards the cluster has, if it is new
+ * @param memoryMb for all of the node's processes together
+ * @param lostAfterSeconds how long a node may be away before it is replaced
+ * @param settings for the roles above this module, such as TLS and retention
+ */
+public record NodeConfig(
+    String id,
+    String dir,
+    Address address,
+    List<Address> seeds,
+    String secretFile,
+    int shards,
+    int cores,
+    int memoryMb,
+    int lostAfterSeconds,
+    Map<String, String> settings)
+    implements Serializable {
+
+  /** Each mention is kept on this many nodes, so no cluster is smaller. */
+  public static final int COPIES = 3;
+
+  private static final String FILE = "node.json";
+  private static final int SHARDS_PER_SLACK = 256;
+  private static final int MOST_SLACK = 4;
+
+  public NodeConfig {
+    if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+      throw new BadInputException(
+          "The node's id is \"%s\"; use letters, digits, dots, dashes and underscores."
+              .formatted(id));
+    }
+    if (new HashSet<>(seeds).size() != seeds.size() || seeds.size() < COPIES) {
+      throw new BadInputException(
+          "The seeds are %s; name at least %d different nodes, since each mention is kept on %d. For one process, use `coref serve`."
+              .formatted(seeds, COPIES, COPIES));
+    }
+    parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
+    if (!settings.getOrDefault("bulk-load", "off").matches("on|off")) {
+      throw new BadInputException(
+          "bulk-load is \"%s\"; expected \"on\" or \"off\".".formatted(settings.get("bulk-load")));
+    }
+    seeds = List.copyOf(seeds);
+    settings = Map.copyOf(settings);
+  }
+
+  public static NodeConfig load(Path dir) throws IOException {
+    return read(dir.resolve(FILE));
+  }
+
+  public static NodeConfig read(Path file) throws IOException {
+    try {
+      return new ObjectMapper().readValue(file.toFile(), NodeConfig.class);
+    } catch (FileNotFoundException | JsonProcessingException e) {
+      throw new BadInputException(
+          "%s does not hold a node's settings, as docs/deploy.md describes them: %s"
+              .formatted(file, e.getMessage()));
+    }
+  }
+
+  public void save() throws IOException {
+    write(path(FILE));
+  }
+
+  public void write(Path file) throws IOException {
+    DurableFiles.replace(
+        file, new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+  }
+
+  /** A file or folder inside the node's folder. */
+  public Path path(String name) {
+    return Path.of(dir, name);
+  }
+
+  /** The local copies of segments, which the executor and the shard server share. */
+  public Path segments() {
+    return path("segments");
+  }
+
+  /** Where clients reach this node. */
+  public String url() {
+    return (setting("tls-cert").isPresent() ? "https://" : "http://")
+        + address.hostAndPort(Port.HTTP);
+  }
+
+  public Secret secret() throws IOException {
+    return Secret.read(Path.of(secretFile));
+  }
+
+  public Duration lostAfter() {
+    return Duration.ofSeconds(lostAfterSeconds);
+  }
+
+  /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
+  public long backlogPerShard() {
+    return setting("backlog").map(Long::parseLong).orElse(50_000L);
+  }
+
+  /** Whether a new cluster takes as many mentions as its disks allow, to resolve them by name. */
+  public boolean bulkLoad() {
+    return setting("bulk-load").equals(Optional.of("on"));
+  }
+
+  /**
+   * By what factor sessions and leases are longer than in a small cluster. Each is kept alive by a
+   * request to one of five voters, and a large network is more often slow.
+   */
+  public int slack() {
+    return Math.max(1, Math.min(shards / SHARDS_PER_SLACK, MOST_SLACK));
+  }
+
+  /** How long the cluster is idle before the idle search runs; null if that is switched off. */
+  public Duration idleDelay() {
+    return parseIdleDelay(setting("idle-search").orElse(DEFAULT_IDLE_DELAY));
+  }
+
+  public Optional<String> setting(String name) {
+    return Optional.ofNullable(settings.get(name));
+  }
+}

@@ -1,2 +1,0 @@
-/** Spark, BookKeeper and ZooKeeper; the node. */
-package coref.cluster;

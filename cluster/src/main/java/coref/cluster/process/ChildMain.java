@@ -1,0 +1,43 @@
+package coref.cluster.process;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.List;
+
+/** Runs a {@link Child}'s main class, until the supervisor is gone. */
+public final class ChildMain {
+  private ChildMain() {}
+
+  /** The arguments are the main class and the node's folder. */
+  public static void main(String[] args) {
+    Thread watchdog = new Thread(ChildMain::haltWithSupervisor, "watchdog");
+    watchdog.setDaemon(true);
+    watchdog.start();
+    run(args[0], List.of(args[1]));
+  }
+
+  /** Runs a class by its name, as the {@code java} command does. */
+  public static void run(String mainClass, List<String> arguments) {
+    try {
+      Method main = Class.forName(mainClass).getMethod("main", String[].class);
+      main.setAccessible(true);
+      main.invoke(null, (Object) arguments.toArray(String[]::new));
+    } catch (ReflectiveOperationException e) {
+      // Threads that it started would otherwise keep a broken child alive.
+      (e instanceof InvocationTargetException ? e.getCause() : e).printStackTrace();
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  /** Only the supervisor holds the other end of standard input, so it closes however that dies. */
+  private static void haltWithSupervisor() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      // As good as closed.
+    }
+    Runtime.getRuntime().halt(1);
+  }
+}

@@ -1,0 +1,146 @@
+package coref.cluster.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.Members;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one {@link Child} running for as long as it is wanted. */
+public final class ChildProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
+
+  /** A child that keeps failing is started at most this often, to leave the core to the others. */
+  private static final long START_EVERY_NANOS = SECONDS.toNanos(4);
+
+  private static final long GRACE_SECONDS = 3;
+
+  private final NodeConfig node;
+  private final Child child;
+  private final Path pidFile;
+  private long startedNanos = System.nanoTime() - START_EVERY_NANOS;
+  private volatile Process process;
+
+  public ChildProcess(NodeConfig node, Child child) {
+    this.node = node;
+    this.child = child;
+    this.pidFile = node.path("pids").resolve(child.name() + ".pid");
+    killLeftover();
+  }
+
+  public String name() {
+    return child.name();
+  }
+
+  public OptionalLong pid() {
+    Process now = process;
+    return now != null && now.isAlive() ? OptionalLong.of(now.pid()) : OptionalLong.empty();
+  }
+
+  /** Starts or stops the child, if need be. */
+  public void tend(Members members) throws InterruptedException {
+    if (process != null && !process.isAlive()) {
+      LOG.warn("The {} exited with code {}", name(), process.exitValue());
+      awaitEnd();
+    }
+    boolean wanted = child.wanted().test(members);
+    if (process != null && !wanted) {
+      LOG.info("This node no longer runs a {}", name());
+      askToEnd();
+      awaitEnd();
+    } else if (process == null && wanted && System.nanoTime() - startedNanos >= START_EVERY_NANOS) {
+      start();
+    }
+  }
+
+  public void askToEnd() {
+    if (process != null) {
+      process.toHandle().destroy();
+    }
+  }
+
+  public void awaitEnd() throws InterruptedException {
+    if (process != null && !process.waitFor(GRACE_SECONDS, SECONDS)) {
+      process.destroyForcibly().waitFor();
+    }
+    process = null;
+    pidFile.toFile().delete();
+  }
+
+  private void start() {
+    startedNanos = System.nanoTime();
+    List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Dcoref.role=" + name()));
+    command.addAll(Jvm.options(node, name()));
+    command.add("-Xms16m");
+    command.add("-Xmx" + child.heapMb() + "m");
+    command.addAll(child.jvmOptions());
+    command.addAll(Jvm.optionsOfOperator(node, name()));
+    command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(Path.of(node.dir()).toFile())
+            .redirectErrorStream(true);
+    builder.environment().put("CLASSPATH", Jvm.classPath());
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
+    builder.environment().putAll(child.environment());
+    try {
+      node.save();
+      clearScratch();
+      process = builder.start();
+      LOG.info("Started the {}, pid {}", name(), process.pid());
+      relayOutput(process);
+      Files.createDirectories(pidFile.getParent());
+      Files.writeString(pidFile, process.pid() + "\n");
+    } catch (IOException e) {
+      LOG.error("Starting the {}: {}", name(), e.toString());
+    }
+  }
+
+  /** A child that died left the native libraries that it had unpacked. */
+  private void clearScratch() {
+    try {
+      DurableFiles.deleteTree(Jvm.scratch(node, name()));
+      Files.createDirectories(Jvm.scratch(node, name()));
+    } catch (IOException e) {
+      LOG.warn("Could not clear the scratch folder of the {}: {}", name(), e.toString());
+    }
+  }
+
+  /** Into the supervisor's log, which is bounded, as a plain file would not be. */
+  private void relayOutput(Process started) {
+    Runnable relay =
+        () -> {
+          try (BufferedReader lines = started.inputReader(UTF_8)) {
+            for (String line; (line = lines.readLine()) != null; ) {
+              LOG.warn("{}: {}", name(), line);
+            }
+          } catch (IOException e) {
+            LOG.debug("The output of the {} ended", name(), e);
+          }
+        };
+    Thread thread = new Thread(relay, name() + "-output");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** A child that was paused when its supervisor died could not notice, and holds its ports. */
+  private void killLeftover() {
+    try {
+      ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+          .filter(left -> Jvm.runsWith(left, node.dir()))
+          .ifPresent(ProcessHandle::destroyForcibly);
+    } catch (IOException | NumberFormatException e) {
+      LOG.debug("No {} was left", name(), e);
+    }
+  }
+}

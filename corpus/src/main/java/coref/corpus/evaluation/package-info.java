@@ -1,2 +1,0 @@
-/** How close an assignment is to the truth. */
-package coref.corpus.evaluation;

@@ -1,0 +1,111 @@
+package coref.distributor;
+
+import coref.store.snapshot.Attempts;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Share;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the stored {@link Attempts} up to date. An attempt is recorded before it begins, so that a
+ * distributor that dies during it is counted as a failure by its successor.
+ */
+final class AttemptLog {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptLog.class);
+  private static final int MAX_ERROR_CHARS = 1000;
+
+  private final EpochPointer pointer;
+
+  /** Null until the predecessor's record has been read. */
+  private Attempts attempts;
+
+  private Throwable lastFailure;
+
+  AttemptLog(EpochPointer pointer) {
+    this.pointer = pointer;
+  }
+
+  /** Names the epoch that is to be built next. The record of any other is forgotten. */
+  void follow(long epoch) throws IOException {
+    lastFailure = null;
+    if (attempts == null) {
+      attempts = pointer.attempts();
+      if (attempts.epoch() == epoch && attempts.running()) {
+        failed("DistributorStopped", "The distributor was stopped or died while building it");
+      }
+    }
+    if (attempts.epoch() != epoch) {
+      attempts = Attempts.of(epoch);
+    }
+  }
+
+  Attempts current() {
+    return attempts;
+  }
+
+  /** An attempt is under way. If it fails now the share is blamed, unless that is null. */
+  void running(Share onTrial) {
+    lastFailure = null; // The JVM throws the same OutOfMemoryError again and again.
+    Attempts next = attempts.running(onTrial);
+    if (!next.equals(attempts)) {
+      store(next);
+    }
+  }
+
+  /** A failure that is reported again on its way up counts once. */
+  @SuppressWarnings("ReferenceEquality")
+  void failed(Throwable failure) {
+    if (attempts != null && failure != lastFailure) {
+      lastFailure = failure;
+      failed(rootCause(failure).getClass().getSimpleName(), describe(failure));
+    }
+  }
+
+  private void failed(String cause, String error) {
+    store(attempts.failed(cause, error, System.currentTimeMillis()));
+  }
+
+  /** No attempt is made, for this reason. It counts as one failure, however long it lasts. */
+  void blocked(String cause, String reason) {
+    if (!reason.equals(attempts.error())) {
+      failed(cause, reason);
+    }
+  }
+
+  /** There turned out to be nothing to do, so nothing is failing. */
+  void idle() throws IOException, DeposedException {
+    Attempts none = Attempts.of(attempts.epoch());
+    if (!attempts.equals(none)) {
+      pointer.record(none);
+      attempts = none;
+    }
+  }
+
+  /** The failure and its root cause, in one line of bounded length. */
+  private static String describe(Throwable failure) {
+    String text = firstLine(failure);
+    String root = firstLine(rootCause(failure));
+    return text.contains(root) ? text : text + "; caused by " + root;
+  }
+
+  private static Throwable rootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : rootCause(failure.getCause());
+  }
+
+  private static String firstLine(Throwable failure) {
+    String line = failure.toString().lines().findFirst().orElseThrow();
+    return line.substring(0, Math.min(line.length(), MAX_ERROR_CHARS));
+  }
+
+  /** An epoch does not fail for want of this record. */
+  private void store(Attempts next) {
+    attempts = next;
+    try {
+      pointer.record(next);
+    } catch (IOException | DeposedException e) {
+      LOG.warn("could not record the attempts at epoch {}: {}", next.epoch(), e.toString());
+    }
+  }
+}

@@ -1,0 +1,306 @@
+package coref.distributor;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.distributor.disk.Collector;
+import coref.distributor.rebuild.Rebuilder;
+import coref.model.mentions.BadInputException;
+import coref.store.Storage;
+import coref.store.log.Cut;
+import coref.store.snapshot.Damage;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.Site;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes one snapshot after another, for as long as there is work: the distributor's main loop.
+ *
+ * <p>Each attempt reads the newest snapshot and only then cuts the log. So a mention acknowledged
+ * while E is newest is in the cut of E+2 at the latest, which is promise 5.
+ */
+public final class EpochLoop implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
+  private static final long FIRST_PAUSE_MILLIS = 100;
+  private static final int MOST_DOUBLINGS = 5;
+
+  /** Readies the serving copies for a snapshot that is about to be published. */
+  public interface Loader {
+    /**
+     * Returns once a serving copy of each shard has its segments. The snapshot may never be
+     * published, and another with the same epoch may follow.
+     */
+    void load(Manifest candidate) throws IOException, InterruptedException;
+  }
+
+  /**
+   * @param retention how long a snapshot is kept after the next one was published
+   * @param idlePoll how often an idle loop looks for new mentions, unless it is woken
+   * @param burstWindow how often the log is looked at while a burst may be arriving; zero where
+   *     epochs are cheap
+   * @param search how each epoch searches, and how much of a refit it takes on
+   * @param idleDelay how long there has to be no other work before the idle search runs; null if it
+   *     is switched off
+   */
+  public record Settings(
+      Duration retention,
+      Duration idlePoll,
+      Duration burstWindow,
+      coref.inference.context.Settings search,
+      Duration idleDelay) {
+    /** The idle delay of a service, as {@link #parseIdleDelay} takes it. */
+    public static final String DEFAULT_IDLE_DELAY = "30";
+
+    public static final Settings DEFAULT =
+        new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
+
+    /** With the standard search, and no idle search. */
+    public Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
+      this(retention, idlePoll, burstWindow, coref.inference.context.Settings.STANDARD, null);
+    }
+
+    /** From a number of seconds, or null from "off". */
+    public static Duration parseIdleDelay(String text) {
+      if (!text.matches("off|[0-9]{1,9}")) {
+        throw new BadInputException(
+            "idle-search is \"%s\"; expected a number of seconds, or \"off\".".formatted(text));
+      }
+      return text.equals("off") ? null : Duration.ofSeconds(Long.parseLong(text));
+    }
+  }
+
+  /**
+   * How the loop is doing.
+   *
+   * @param backlog the mentions of the epoch under way, or 0
+   * @param lastError why the last attempt failed, or null if it did not
+   */
+  public record Status(long backlog, int failuresInARow, String lastError) {
+    static final Status IDLE = new Status(0, 0, null);
+  }
+
+  private final Storage storage;
+  private final EpochBuilder builder;
+  private final Rebuilder rebuilder;
+  private final Loader loader;
+  private final Settings settings;
+  private final Bursts bursts;
+  private final AttemptLog attempts;
+  private final RetrySchedule retries;
+  private final IdleScheduler idle;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private Thread runner;
+  private volatile boolean closed;
+  private volatile Status status = Status.IDLE;
+
+  public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
+    this(
+        site.storage(),
+        new EpochBuilder(
+            site,
+            workers,
+            settings.search(),
+            models -> EpochBuilder.inference(models, settings.search())),
+        loader,
+        settings);
+  }
+
+  EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {
+    this.storage = storage;
+    this.builder = builder;
+    this.rebuilder = builder.rebuilder();
+    this.loader = loader;
+    this.settings = settings;
+    this.attempts = builder.attempts();
+    this.retries = new RetrySchedule(storage.pointer(), System::nanoTime);
+    this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
+    this.idle =
+        new IdleScheduler(storage.pointer(), builder, settings.idleDelay(), settings.search());
+  }
+
+  /**
+   * Runs until the loop is closed or this thread is interrupted. Failed attempts are repeated.
+   *
+   * @throws DeposedException if another distributor has taken over
+   */
+  public void run() throws DeposedException {
+    synchronized (this) {
+      runner = Thread.currentThread();
+    }
+    try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime);
+        DamageMonitor monitor = new DamageMonitor(storage)) {
+      collector.start();
+      monitor.start();
+      while (!closed) {
+        try {
+          boolean worked = advance(collector, monitor);
+          status = Status.IDLE;
+          if (!worked) {
+            awaitWakeUp();
+          }
+        } catch (IOException | RuntimeException | VirtualMachineError e) {
+          if (closed || Thread.currentThread().isInterrupted()) {
+            return;
+          }
+          LOG.warn("an attempt at an epoch failed, and will be repeated", e);
+          pauseAfter(e);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      synchronized (this) {
+        runner = null;
+        notifyAll();
+      }
+    }
+  }
+
+  /** Publishes one epoch, or else searches an idle slice. Returns false if it did neither. */
+  private boolean advance(Collector collector, DamageMonitor monitor)
+      throws IOException, DeposedException, InterruptedException {
+    if (idle.takeFailure() || status.failuresInARow > 0) {
+      discardAttempts(collector);
+    }
+    Manifest published = storage.pointer().latest();
+    collector.saw(published);
+    attempts.follow(published.epoch() + 1);
+    Damage damage = monitor.saw(published);
+    if (!damage.irreplaceable().isEmpty() && !storage.pointer().consent().covers(damage)) {
+      attempts.blocked("LostLedgers", damage.advice());
+      return false;
+    }
+    Cut cut = storage.log().cut(published.cut());
+    boolean mentionsWait = !LogSource.between(published.cut(), cut).isEmpty();
+    Optional<Rebuilder.Job> rebuild =
+        damage.ledgers().isEmpty()
+            ? rebuilder.jobFor(published, mentionsWait)
+            : Optional.of(() -> builder.salvager().salvage(published, damage));
+    long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
+    boolean retry = retries.isDue(published.resolution().quarantine());
+    if (rebuild.isEmpty()
+        && !retry
+        && !mentionsWait
+        && !builder.isWorthAnEpoch(published)
+        && refitRequests == published.refitRequests()) {
+      bursts.idle();
+      attempts.idle();
+      status = Status.IDLE;
+      return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
+    }
+    attempts.running(null);
+    Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
+    if (!base.cut().equals(published.cut())) {
+      cut = storage.log().cut(base.cut());
+    }
+    cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
+    long expectedCorpus =
+        bursts.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
+    status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
+    LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
+    Manifest next = builder.build(base, cut, refitRequests, expectedCorpus);
+    loadAndPublish(next);
+    bursts.published(Duration.ofMillis(next.report().millis()));
+    idle.postpone();
+    return true;
+  }
+
+  private boolean isWorkWaiting(Manifest published) throws IOException {
+    return !LogSource.between(published.cut(), storage.log().cut(published.cut())).isEmpty()
+        || storage.pointer().refitRequests() > published.refitRequests();
+  }
+
+  private void loadAndPublish(Manifest next)
+      throws IOException, DeposedException, InterruptedException {
+    loader.load(next);
+    LOG.info("epoch {}: publishing", next.epoch());
+    publish(next);
+    LOG.info(
+        "epoch {}: published; built in {} ms, with {} mentions in {} entities",
+        next.epoch(),
+        next.report().millis(),
+        next.resolution().mentions(),
+        next.resolution().entities());
+  }
+
+  /**
+   * A publish whose outcome is unknown may still take effect later. So the same snapshot is offered
+   * until the outcome is known: another one could lose to it, and that would look like a rival's.
+   */
+  private void publish(Manifest next) throws DeposedException, InterruptedException {
+    for (boolean unknown = false; ; unknown = true) {
+      try {
+        try {
+          storage.pointer().publish(next);
+        } catch (DeposedException e) {
+          if (!unknown || !storage.pointer().latest().equals(next)) {
+            throw e;
+          }
+        }
+        return;
+      } catch (IOException e) {
+        if (closed) {
+          throw new InterruptedException();
+        }
+        LOG.warn("epoch {} may or may not be published: {}", next.epoch(), e.toString());
+        pauseAfter(e);
+      }
+    }
+  }
+
+  private static void discardAttempts(Collector collector) throws DeposedException {
+    try {
+      collector.discardAttempts();
+    } catch (IOException e) {
+      LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
+    }
+  }
+
+  private void pauseAfter(Throwable failure) throws InterruptedException {
+    attempts.failed(failure);
+    status = new Status(status.backlog, status.failuresInARow + 1, failure.toString());
+    Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
+  }
+
+  private void awaitWakeUp() throws InterruptedException {
+    if (wakeUps.tryAcquire(settings.idlePoll().toNanos(), NANOSECONDS)) {
+      wakeUps.drainPermits();
+    }
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  /** Says that there are new mentions, or a request for a refit. */
+  public void wake() {
+    if (wakeUps.availablePermits() == 0) {
+      wakeUps.release();
+    }
+  }
+
+  public void requestRefit() throws IOException {
+    storage.pointer().requestRefit();
+    wake();
+  }
+
+  /** Abandons the epoch under way, and waits for {@link #run} to return. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    try {
+      while (runner != null && runner != Thread.currentThread()) {
+        runner.interrupt();
+        wait(1000);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

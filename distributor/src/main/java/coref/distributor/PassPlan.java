@@ -1,0 +1,83 @@
+package coref.distributor;
+
+import coref.inference.context.Settings;
+import coref.inference.stages.admission.Source;
+import coref.store.log.NamePartitioner;
+import coref.store.snapshot.Share;
+
+/**
+ * Which of a cut's mentions each pass of an epoch takes.
+ *
+ * <p>A few passes each read the whole cut and keep a random share. Many passes go by name instead,
+ * and each reads only its own entries. If the gateways have {@linkplain NamePartitioner
+ * partitioned} those, most entities are formed and written in one pass, and not touched again.
+ *
+ * @param sampleFirst whether the first pass has to be of all names, since it may fit a model
+ */
+record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
+  private static final int MIN_PASSES_BY_NAME = 4;
+
+  /** An epoch that doubles the corpus does not attach, and sends so much less for a mention. */
+  private static final double UNATTACHED_PASS = 1.6;
+
+  /**
+   * @param held how many mentions the corpus has
+   * @param refits whether the epoch begins with a fit, whatever the corpus
+   */
+  static PassPlan of(LogSource cut, long held, boolean refits, Settings search, int shards) {
+    boolean sampleFirst = refits || !search.isFull(held, shards);
+    long mentions = cut.mentions();
+    int larger = search.passes((long) (mentions / UNATTACHED_PASS), shards);
+    return mentions > held && goesByName(cut, larger)
+        ? new PassPlan(cut, larger, sampleFirst)
+        : new PassPlan(cut, search.passes(mentions, shards), sampleFirst);
+  }
+
+  /** Few entries would make uneven passes. */
+  private static boolean goesByName(LogSource cut, int passes) {
+    return passes >= MIN_PASSES_BY_NAME
+        && cut.entries() >= (long) passes * NamePartitioner.PARTITIONS;
+  }
+
+  /** Whether the share leaves out some names. No model may be fitted until all have been read. */
+  boolean isByName(Share share) {
+    return isPlanned(share) && !(sampleFirst && share.index() % passes == 0);
+  }
+
+  /** Those that the share's index selects, whatever their keys. */
+  Source mentionsOf(Share share) {
+    if (!isPlanned(share)) {
+      return share.every() == 1 ? cut : cut.share(share.index(), share.every());
+    }
+    Source pass = pass((int) (share.index() % passes));
+    // A share that was halved is a part of its pass.
+    return share.every() == passes
+        ? pass
+        : pass.share(share.index() / passes, share.every() / passes);
+  }
+
+  /**
+   * What the first share leaves to the later passes, for a fit to the whole cut; null if the passes
+   * do not go by name. After a halved share it errs on the side of no name being left out.
+   */
+  Source unreadAfter(Share first) {
+    if (!isPlanned(first)) {
+      return null;
+    }
+    if (sampleFirst) {
+      return cut.tail(passes);
+    }
+    return first.every() == passes ? cut.byName(1, passes, passes) : cut;
+  }
+
+  private boolean isPlanned(Share share) {
+    return goesByName(cut, passes) && share.every() > 1;
+  }
+
+  private Source pass(int index) {
+    if (!sampleFirst) {
+      return cut.byName(index, passes);
+    }
+    return index == 0 ? cut.head(passes) : cut.tail(passes).byName(index - 1, passes - 1);
+  }
+}

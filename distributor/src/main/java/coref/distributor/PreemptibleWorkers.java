@@ -1,0 +1,73 @@
+package coref.distributor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Workers;
+import coref.store.Pools;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Workers that give a stage up as soon as more urgent work comes. The stage is driven from another
+ * thread, so that the interrupt which cancels its tasks cannot reach the log or the epoch pointer.
+ */
+record PreemptibleWorkers(Workers workers, Urgency urgency) implements Workers {
+  private static final long POLL_MILLIS = 200;
+
+  /** Says whether more urgent work is waiting. */
+  interface Urgency {
+    boolean isWorkWaiting() throws IOException;
+  }
+
+  /** The stage was given up. The workers can only be closed. */
+  static final class PreemptedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  @Override
+  public Sharding sharding() {
+    return workers.sharding();
+  }
+
+  @Override
+  public Tally run(Stage stage) {
+    FutureTask<Tally> task = new FutureTask<>(() -> workers.run(stage));
+    Semaphore ended = new Semaphore(0);
+    Runnable drive =
+        () -> {
+          task.run();
+          ended.release();
+        };
+    Pools.daemons("idle-search").newThread(drive).start();
+    try {
+      while (!urgency.isWorkWaiting()) {
+        try {
+          return task.get(POLL_MILLIS, MILLISECONDS);
+        } catch (TimeoutException e) {
+          // The stage is still running.
+        }
+      }
+      throw new PreemptedException();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted");
+    } finally {
+      task.cancel(true);
+      ended.acquireUninterruptibly();
+    }
+  }
+}

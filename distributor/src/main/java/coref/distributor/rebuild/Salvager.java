@@ -1,0 +1,233 @@
+package coref.distributor.rebuild;
+
+import static java.util.stream.Collectors.toSet;
+
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.schema.LossList;
+import coref.inference.schema.Resolution;
+import coref.inference.stages.rebuild.RecordRepair;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.compaction.SurvivingRows;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.snapshot.Damage;
+import coref.store.snapshot.Damage.Kind;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.Stacks;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.Site;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a snapshot that names no lost ledger, from all that survives. Like a rebuild it publishes
+ * nothing: the next epoch is built on its result, so the loss takes effect with that epoch or not
+ * at all.
+ */
+public final class Salvager {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
+
+  private final Site site;
+  private final EpochWorkers.Factory workers;
+  private final Settings settings;
+  private final Rebuilder rebuilder;
+
+  public Salvager(Site site, EpochWorkers.Factory workers, Settings settings, Rebuilder rebuilder) {
+    this.site = site;
+    this.workers = workers;
+    this.settings = settings;
+    this.rebuilder = rebuilder;
+  }
+
+  /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
+  public Manifest salvage(Manifest published, Damage damage) throws IOException {
+    // An upload that waits would be dropped once the log's survivors are published.
+    Optional<Rebuilder.Job> restore =
+        published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
+    return withoutLosses(restore.isEmpty() ? published : restore.get().run(), damage);
+  }
+
+  private Manifest withoutLosses(Manifest published, Damage damage) throws IOException {
+    LOG.warn("epoch {}: going on without {}", published.epoch() + 1, damage.ledgers());
+    Set<Long> lostBlobs =
+        damage.ledgers().stream()
+            .filter(ledger -> ledger.kind() != Kind.LOG)
+            .map(Damage.Ledger::id)
+            .collect(toSet());
+    if (damage.irreplaceable().isEmpty()) {
+      return rebuilder.rebuild(published, lostBlobs::contains);
+    }
+    Tally parts = new Tally();
+    Manifest base = published;
+    if (damage.count(Kind.RECORD) > 0) {
+      base = repairRecord(base, lostBlobs, parts);
+    }
+    if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
+      base = rebuilder.rebuild(base, lostBlobs::contains);
+    }
+    Resolution resolution = base.resolution();
+
+    LossList ledgers = new LossList();
+    Cut cut = site.storage().log().cut(published.cut());
+    SortedMap<Long, Cut.Position> taken = new TreeMap<>(published.cut().streams());
+    long unpublished = 0;
+    for (Damage.Ledger ledger : damage.irreplaceable()) {
+      if (ledger.kind() == Kind.LOG) {
+        long gone = appendSurvivors(ledger, published.cut(), cut);
+        taken.put(ledger.id(), cut.of(ledger.id()));
+        unpublished += gone;
+        ledgers.add("log", ledger.id(), gone);
+      } else {
+        ledgers.add("segment", ledger.id(), ledger.shard());
+      }
+    }
+    Tally list = new Tally();
+    ledgers.addTo(list);
+    list.add(parts);
+
+    Resolution before = published.resolution();
+    Provenance.Salvage salvage =
+        new Provenance.Salvage(
+            published.epoch() + 1,
+            store(list.notes(), published.epoch() + 1),
+            unpublished,
+            before.mentions() - resolution.mentions(),
+            Math.max(0, before.decisions() - resolution.decisions()));
+    return new Manifest(
+        base.epoch(),
+        base.publishedAt(),
+        new Cut(taken),
+        resolution,
+        base.refitRequests(),
+        base.stacks(),
+        base.report(),
+        base.provenance().after(salvage));
+  }
+
+  /** Returns how many of the stream's waiting mentions did not survive. */
+  private long appendSurvivors(Damage.Ledger ledger, Cut published, Cut cut) throws IOException {
+    long stream = ledger.id();
+    Cut.Position from = published.of(stream);
+    Cut.Position to = cut.of(stream);
+    long[] gone = {to.mentions() - from.mentions()};
+    try (IngestLog.Appender appender = site.storage().log().appender()) {
+      site.storage()
+          .log()
+          .readSurvivors(
+              stream,
+              from.entries(),
+              to.entries(),
+              ledger.downNodes(),
+              batch -> {
+                appender.append(batch).join();
+                gone[0] -= batch.mentions();
+              });
+    }
+    return gone[0];
+  }
+
+  private Manifest repairRecord(Manifest published, Set<Long> lost, Tally listParts)
+      throws IOException {
+    Map<Integer, List<Segment>> damaged = new TreeMap<>();
+    List<List<Segment>> stacks = new ArrayList<>();
+    for (List<Segment> stack : published.segments()) {
+      // With one of its segments lost, a family may give rows that are out of date.
+      Set<Family> broken =
+          stack.stream()
+              .filter(it -> lost.contains(it.blob()))
+              .map(Segment::family)
+              .collect(toSet());
+      if (broken.contains(Family.RECORD)) {
+        damaged.put(stacks.size(), Segment.recordOf(stack));
+      }
+      stacks.add(stack.stream().filter(it -> !broken.contains(it.family())).toList());
+    }
+
+    Manifest readable = withStacks(published, stacks);
+    List<byte[]> rewritten;
+    try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
+      rewritten = running.run(new RewriteRecord(published.epoch() + 1, damaged, lost)).notes();
+    }
+    List<List<Segment>> whole =
+        IntStream.range(0, stacks.size())
+            .mapToObj(
+                shard -> {
+                  List<Segment> stack =
+                      new ArrayList<>(Segment.read(new ByteReader(rewritten.get(shard))));
+                  stack.addAll(stacks.get(shard));
+                  return List.copyOf(stack);
+                })
+            .toList();
+
+    RebuildPasses passes = new RebuildPasses(site, workers, settings, withStacks(published, whole));
+    listParts.add(
+        passes.run(new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()))::run));
+    return passes.result(published.resolution(), published.provenance());
+  }
+
+  private static Manifest withStacks(Manifest base, List<List<Segment>> stacks) {
+    return new Manifest(
+        base.epoch(),
+        base.publishedAt(),
+        base.cut(),
+        base.resolution(),
+        base.refitRequests(),
+        new Stacks(stacks),
+        base.report(),
+        base.provenance());
+  }
+
+  private long store(List<byte[]> parts, long epoch) throws IOException {
+    Path file = site.segments().temporary();
+    try {
+      try (OutputStream out = Files.newOutputStream(file)) {
+        for (byte[] part : parts) {
+          out.write(part);
+        }
+      }
+      return site.storage().blobs().put(file, epoch);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Each shard notes the segments that replace its damaged record, or none. */
+  private record RewriteRecord(long epoch, Map<Integer, List<Segment>> damaged, Set<Long> lost)
+      implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      List<Segment> record = damaged.getOrDefault(shard.index(), List.of());
+      ByteWriter note = new ByteWriter();
+      try {
+        Segment.write(
+            SurvivingRows.rewrite(
+                record, lost, Site.current().segments(), epoch, shard.sharding(), shard.index()),
+            note);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      tally.note(note.toBytes());
+    }
+  }
+}

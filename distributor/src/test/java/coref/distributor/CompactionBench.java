@@ -1,0 +1,147 @@
+package coref.distributor;
+
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Tally;
+import coref.inference.schema.Resolution;
+import coref.model.codec.Hashes;
+import coref.store.Blobs;
+import coref.store.compaction.Compactor;
+import coref.store.log.Cut;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.WriteSegments;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/**
+ * Takes one shard through a base, ten days and paced ingest, at a sixteenth of the target's size
+ * and with limits to match. Each mention adds 350 bytes for good, and rewrites two old rows of 170.
+ *
+ * <p>Arguments: an empty folder, the ratio, the most garbage, and how many shards share a node's
+ * mentions.
+ */
+final class CompactionBench {
+  private static final int SCALE = 16;
+  private static final int ROW_BYTES = 170;
+  private static final Table KEPT = new Table(0, "kept", Table.Kind.PACKED);
+  private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
+
+  private final LocalSite local;
+  private final Compactor.Limits limits;
+  private final Random random = new Random(1);
+  private Manifest manifest = Manifest.empty(1, 0);
+  private int mentions;
+
+  private CompactionBench(LocalSite local, Compactor.Limits limits) {
+    this.local = local;
+    this.limits = limits;
+  }
+
+  public static void main(String[] args) throws IOException {
+    Compactor.Limits usual = Compactor.Limits.DEFAULT;
+    Compactor.Limits limits =
+        new Compactor.Limits(
+            usual.youngBytes() / SCALE,
+            usual.fileBytes() / SCALE,
+            Double.parseDouble(args[1]),
+            Double.parseDouble(args[2]));
+    try (LocalSite local = new LocalSite(Path.of(args[0]), 1)) {
+      CompactionBench bench = new CompactionBench(local, limits);
+      int divisor = SCALE * Integer.parseInt(args[3]);
+      bench.phase("base", 15, 200_000 / divisor);
+      bench.phase("days", 10, 90_000 / divisor);
+      bench.phase("paced", 2000, 750 / divisor);
+    }
+  }
+
+  private void phase(String name, int epochs, int mentionsEach) throws IOException {
+    double written = 0;
+    double depth = 0;
+    double space = 0;
+    long largest = 0;
+    int deepest = 0;
+    int segments = 0;
+    int manifestBytes = 0;
+    for (int i = 0; i < epochs; i++) {
+      long bytes = epoch(mentionsEach);
+      written += bytes;
+      largest = Math.max(largest, bytes);
+      List<Segment> stack = manifest.segments().get(0);
+      segments = Math.max(segments, stack.size());
+      manifestBytes =
+          Math.max(
+              manifestBytes, manifest.toBytes().length - Manifest.empty(1, 0).toBytes().length);
+      Map<Long, Long> files =
+          stack.stream().collect(Collectors.toMap(Segment::blob, Segment::bytes, Math::max));
+      space =
+          Math.max(
+              space,
+              files.values().stream().mapToLong(b -> b).sum()
+                  / (2.0 * mentions * storedRowBytes()));
+      try (ShardView view = local.site.segments().open(stack)) {
+        int layers = new LayerStack(view.layers()).column(CHURNED, random.nextLong() >>> 1).size();
+        depth += layers;
+        deepest = Math.max(deepest, layers);
+      }
+      for (Blobs.Listed blob : local.storage.blobs().list()) {
+        if (!files.containsKey(blob.id())) {
+          local.storage.blobs().delete(blob.id());
+        }
+      }
+    }
+    System.out.printf(
+        "%-5s written %.1fx, most in an epoch %d MB at full size, depth %.1f (at most %d), peak space %.2fx, at most %d segments in %d bytes%n",
+        name,
+        written / (4.0 * epochs * mentionsEach * storedRowBytes()),
+        (largest * SCALE) >> 20,
+        depth / epochs,
+        deepest,
+        space,
+        segments,
+        manifestBytes);
+  }
+
+  /** With its key, its length, and its share of the index and the filter. */
+  private static int storedRowBytes() {
+    return ROW_BYTES + 20;
+  }
+
+  private long epoch(int count) throws IOException {
+    try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
+      workers.run((shard, mail, tally) -> add(shard, count));
+      Tally tally = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
+      manifest =
+          new Manifest(
+              manifest.epoch() + 1,
+              0,
+              Cut.EMPTY,
+              Resolution.EMPTY,
+              WriteSegments.stacks(tally),
+              EpochReport.NONE);
+      return tally.get(WriteSegments.DELTA_BYTES) + tally.get(WriteSegments.COMPACTED_BYTES);
+    }
+  }
+
+  private void add(Shard shard, int count) {
+    byte[] row = new byte[ROW_BYTES];
+    for (int i = 0; i < count; i++) {
+      shard.put(KEPT, key(mentions), row);
+      shard.put(CHURNED, key(mentions++), row);
+      shard.put(CHURNED, key(random.nextInt(mentions)), row);
+      shard.put(CHURNED, key(random.nextInt(mentions)), row);
+    }
+  }
+
+  private static long key(int mention) {
+    return Hashes.of(mention, 0) >>> 1;
+  }
+}

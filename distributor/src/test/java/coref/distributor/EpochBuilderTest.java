@@ -1,0 +1,268 @@
+package coref.distributor;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.context.RefitRoom;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Tables;
+import coref.inference.stages.decisions.Ruling;
+import coref.model.Decision;
+import coref.model.factors.Ties;
+import coref.model.mentions.Mention;
+import coref.query.ChangeFeed;
+import coref.query.SnapshotReader;
+import coref.query.index.EntityChange;
+import coref.store.log.Batch;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Cuts that would put too much on one shard. */
+final class EpochBuilderTest {
+  private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private EpochBuilder builder;
+  private Manifest snapshot;
+  private long passes;
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, 4);
+    snapshot = local.storage.pointer().latest();
+    limitTasksTo(1_000_000);
+  }
+
+  private void limitTasksTo(long bytes) {
+    Settings search = Settings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
+    builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  @Test
+  void aFloodUnderOneIdIsTakenInPassesAndNoBodyIsLost() throws IOException {
+    limitTasksTo(200_000);
+    build(400, i -> mention("one", "Maria " + (1000 + i), LONG_TEXT, 0));
+    assertThat(passes).isGreaterThan(4);
+    assertThat(snapshot.epoch()).isOne();
+    assertThat(snapshot.resolution().conflicts()).isEqualTo(399);
+    assertThat(resolved()).extracting(Mention::name).containsExactly("Maria 1000");
+  }
+
+  @Test
+  void aCutOfTwoFullEpochsIsTakenInTwoPasses() throws IOException {
+    build(1600, i -> mention("m" + i, "Maria " + i / 4, null, 0));
+    assertThat(passes).isEqualTo(2);
+    assertThat(snapshot.epoch()).isOne();
+    assertThat(resolved()).hasSize(1600);
+    assertThat(created().stream().mapToLong(EntityChange::mentions).sum()).isEqualTo(1600);
+    assertThat(created()).hasSize((int) snapshot.resolution().entities());
+  }
+
+  /** Where the first revision is in the earlier pass, it joins the firm, and the second leaves. */
+  @Test
+  void anEntityThatOnePassMergesAwayAndTheNextTakesOutKeepsItsId() throws IOException {
+    int alone = 40;
+    build(4 * alone, i -> company("m" + i, i < alone ? 1000 + i : i % alone, 0));
+    List<String> before = entitiesOf(alone);
+    assertThat(before).doesNotHaveDuplicates();
+
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+    build(2 * alone, i -> company("m" + i / 2, i % 2 * 1000 + i / 2, 1 + i % 2));
+
+    assertThat(passes).isEqualTo(2);
+    assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
+  @Test
+  void onlyTheLastPassTakesAStepOfARefit() throws IOException {
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    List<RefitRoom> rooms = new ArrayList<>();
+    builder =
+        new EpochBuilder(
+            local.site,
+            local.workers,
+            search,
+            models ->
+                (workers, epoch, pass, previous, source, refit) -> {
+                  rooms.add(models.roomForRefit());
+                  return EpochBuilder.inference(models, search)
+                      .resolve(workers, epoch, pass, previous, source, refit);
+                });
+    build(80, i -> company("m" + i, i, 0));
+    assertThat(rooms).containsExactly(RefitRoom.NOT_YET, RefitRoom.ENOUGH);
+  }
+
+  /** The other mentions double the corpus, which calls for a refit, only in a late pass. */
+  @Test
+  void idsSurviveAnEpochOfSeveralPassesInWhichTheCorpusOutgrowsItsModel() throws IOException {
+    int alone = 40;
+    build(4 * alone, i -> company("m" + i, i < alone ? 1000 + i : i % alone, 0));
+    List<String> before = entitiesOf(alone);
+
+    Settings search = Settings.STANDARD.withFullMentions(10);
+    builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+    build(
+        10 * alone,
+        i ->
+            i < 2 * alone
+                ? company("m" + i / 2, i % 2 * 1000 + i / 2, 1 + i % 2)
+                : company("new" + i, 2000 + i / 4, 0));
+
+    assertThat(passes).isGreaterThan(2);
+    assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
+  private static Mention company(String id, int number, long revision) {
+    String code = Long.toString(new SplittableRandom(number).nextLong(1L << 40, 1L << 41), 36);
+    Map<String, String> attrs = Map.of("identifier", code);
+    return new Mention(
+        id, null, Mention.Type.COMPANY, code + " Ltd", attrs, null, revision, Map.of());
+  }
+
+  private List<String> entitiesOf(int count) {
+    SnapshotReader reader = local.reader(snapshot);
+    return IntStream.range(0, count)
+        .mapToObj(i -> reader.mention("m" + i).join().orElseThrow().entity())
+        .toList();
+  }
+
+  @Test
+  void shortRevisionsOfLongBodiesAreTakenInPasses() throws IOException {
+    limitTasksTo(10_000_000);
+    build(800, i -> mention("m" + i, "Maria " + i, LONG_TEXT.repeat(10), 0));
+    assertThat(passes).as("distinct ids spread evenly").isOne();
+    limitTasksTo(400_000);
+    build(800, i -> mention("m" + i, "Maria " + i, null, 1));
+    assertThat(passes).isGreaterThan(4);
+    assertThat(snapshot.epoch()).isEqualTo(2);
+    assertThat(snapshot.resolution().mentions()).isEqualTo(800);
+    assertThat(resolved()).hasSize(800).allMatch(mention -> mention.revision() == 1);
+  }
+
+  @Test
+  void wideMentionsAreTakenInPasses() throws IOException {
+    build(600, EpochBuilderTest::wide);
+    assertThat(passes).isGreaterThan(1);
+    assertThat(resolved()).hasSize(600);
+    assertThat(snapshot.resolution().quarantine().mentions()).isZero();
+  }
+
+  /** With 1,280 values, which 20 mentions share. */
+  private static Mention wide(int number) {
+    Map<String, String> attrs = new HashMap<>();
+    Random random = new Random(number / 20);
+    for (int key = 0; key < 40; key++) {
+      attrs.put(
+          "k" + key,
+          random
+              .ints(32, 0, 36 * 36)
+              .mapToObj(code -> Integer.toString(code, 36))
+              .collect(joining(";")));
+    }
+    return new Mention("m" + number, null, Mention.Type.COMPANY, "Firm " + number / 2, attrs, null);
+  }
+
+  @Test
+  void aFloodOfRulingsIsTakenInPassesAndTheLastOnEachDecisionHolds() throws IOException {
+    build(12, i -> mention("m" + i, "Maria " + i, null, 0));
+    limitTasksTo(50_000);
+    for (int ticket = 1; ticket <= 15; ticket++) {
+      Decision decision = new Decision(Decision.Kind.SAME, "m11", "m" + ticket % 10);
+      Ruling ruling = new Ruling(decision, ticket > 10, new Ruling.Signature(ticket, 0, "", ""));
+      local.storage.log().appender().append(Batch.of(ruling)).join();
+    }
+    build(0, i -> null);
+    assertThat(passes).isGreaterThan(4);
+    assertThat(snapshot.resolution().decisions()).isEqualTo(5);
+    assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
+  }
+
+  @Test
+  void manyDecisionsOnOneHugeEntityTakeOnePass() throws IOException {
+    limitTasksTo(1L << 30);
+    build(
+        1500,
+        i -> {
+          Map<String, String> attrs = new HashMap<>(Map.of("identifier", "40417735"));
+          IntStream.range(0, 60).forEach(key -> attrs.put("k" + key, "v" + key + "x" + i));
+          return new Mention("m" + i, null, Mention.Type.COMPANY, "Northgate Ltd", attrs, null);
+        });
+    assertThat(snapshot.resolution().entities()).isOne();
+    limitTasksTo(4_500_000); // The entity takes about a seventh of that.
+    for (int ticket = 1; ticket <= 20; ticket++) {
+      Decision decision = new Decision(Decision.Kind.SAME, "m0", "m" + ticket);
+      Ruling ruling = new Ruling(decision, false, new Ruling.Signature(ticket, 0, "", ""));
+      local.storage.log().appender().append(Batch.of(ruling)).join();
+    }
+    build(0, i -> null);
+    assertThat(snapshot.resolution().decisions()).isEqualTo(20);
+    assertThat(passes).isOne();
+  }
+
+  private static Mention mention(String id, String name, String context, long revision) {
+    return new Mention(id, null, Mention.Type.PERSON, name, Map.of(), context, revision, Map.of());
+  }
+
+  private void build(int count, IntFunction<Mention> mentions) throws IOException {
+    for (Batch batch : Batch.of(IntStream.range(0, count).mapToObj(mentions).toList())) {
+      local.storage.log().appender().append(batch).join();
+    }
+    snapshot = builder.build(snapshot, local.storage.log().cut(snapshot.cut()), 0);
+    passes = snapshot.report().totals().get("passes");
+  }
+
+  private List<EntityChange> created() {
+    ChangeFeed feed = ChangeFeed.of(0, 1, List.of(EntityChange.Kind.CREATED));
+    return local.reader(snapshot).changes(feed, SnapshotReader.MAX_LIMIT).join().items();
+  }
+
+  private List<Mention> resolved() throws IOException {
+    List<Mention> mentions = new ArrayList<>();
+    scan(Tables.MENTIONS, row -> mentions.add(Lookup.mentionOf(row)));
+    return mentions;
+  }
+
+  private void scan(Table table, Consumer<byte[]> rows) throws IOException {
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        view.scan(
+            table,
+            (key, row) -> {
+              rows.accept(row);
+              return true;
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,450 @@
+package coref.distributor;
+
+import static coref.store.StorageContract.batch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.distributor.disk.Collector;
+import coref.inference.Distributor;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Resolution;
+import coref.inference.stages.admission.Source;
+import coref.query.index.Pass;
+import coref.store.Blobs;
+import coref.store.Storage;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.Attempts;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The loop and the collector, with stages that only store each mention's id. */
+@Timeout(120)
+final class EpochLoopTest {
+  private static final Table IDS = new Table(0, "ids", Table.Kind.TEXT);
+  private static final EpochLoop.Settings SETTINGS =
+      new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2), Duration.ZERO);
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private EpochLoop loop;
+  private FutureTask<Void> running;
+  private final List<Boolean> refits = new CopyOnWriteArrayList<>();
+  private final AtomicInteger idleTurns = new AtomicInteger();
+  private final AtomicInteger unsettledEpochs = new AtomicInteger();
+
+  /** Stands between the loop and the real publish. */
+  private interface Publisher {
+    void publish(Manifest next) throws IOException, DeposedException;
+  }
+
+  private volatile boolean deposed;
+  private volatile Publisher publisher = next -> pointer().publish(next);
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, 3);
+  }
+
+  @AfterEach
+  void close() {
+    if (loop != null) {
+      loop.close();
+    }
+    local.close();
+  }
+
+  private EpochPointer pointer() {
+    return local.storage.pointer();
+  }
+
+  private Distributor.Outcome storeIds(
+      Workers workers, long epoch, Pass pass, Resolution previous, Source source, boolean refit) {
+    refits.add(refit);
+    workers.run(
+        (shard, mail, tally) ->
+            source.read(
+                shard.index(),
+                shard.sharding().shards(),
+                mention -> mail.post(0, Lookup.keyOf(mention.id())).string(mention.id())));
+    Tally totals =
+        workers.run(
+            (shard, mail, tally) ->
+                mail.each(
+                    0,
+                    (key, in) -> {
+                      String id = in.string();
+                      shard.put(IDS, key, id.getBytes(StandardCharsets.UTF_8));
+                      tally.add("read", 1);
+                    }));
+    long restless = Math.max(0, unsettledEpochs.getAndDecrement());
+    Resolution next =
+        new Resolution(
+            0,
+            previous.mentions() + totals.get("read"),
+            0,
+            0,
+            0,
+            null,
+            0,
+            restless,
+            null,
+            0,
+            0,
+            0,
+            0,
+            null);
+    return new Distributor.Outcome(next, totals, List.of());
+  }
+
+  private EpochBuilder builder() {
+    return new EpochBuilder(local.site, local.workers, SETTINGS.search(), models -> this::storeIds);
+  }
+
+  private Storage watchedStorage() {
+    EpochPointer watched =
+        (EpochPointer)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EpochPointer.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("publish")) {
+                    publisher.publish((Manifest) arguments[0]);
+                    return null;
+                  }
+                  if (deposed && method.getName().equals("retireBefore")) {
+                    throw new DeposedException("another leads");
+                  }
+                  idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+                  return method.invoke(pointer(), arguments);
+                });
+    record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
+      @Override
+      public void close() {}
+    }
+    return new Parts(local.storage.log(), local.storage.blobs(), watched);
+  }
+
+  private void start(EpochLoop.Loader loader) {
+    loop = new EpochLoop(watchedStorage(), builder(), loader, SETTINGS);
+    running =
+        new FutureTask<>(
+            () -> {
+              loop.run();
+              return null;
+            });
+    new Thread(running).start();
+  }
+
+  private void append(String... ids) throws IOException {
+    local.storage.log().appender().append(batch(ids)).join();
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(2);
+    }
+  }
+
+  /** Waits until the loop has twice found nothing to do. */
+  private Manifest awaitIdle() throws Exception {
+    while (true) {
+      int attempts = refits.size();
+      int turns = idleTurns.get();
+      await(() -> idleTurns.get() >= turns + 3);
+      if (refits.size() == attempts) {
+        return pointer().latest();
+      }
+    }
+  }
+
+  private List<String> idsIn(Manifest manifest) throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (List<Segment> stack : manifest.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        view.scan(IDS, (key, row) -> ids.add(new String(row, StandardCharsets.UTF_8)));
+      }
+    }
+    return ids;
+  }
+
+  private Manifest build(String... ids) throws IOException {
+    append(ids);
+    Manifest base = pointer().latest();
+    return builder().build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  @Test
+  void everyEntryIsReadOnceAndNoEpochComesWhileIdle() throws Exception {
+    List<String> ids = IntStream.range(0, 41).mapToObj(i -> "m" + i).toList();
+    append(ids.subList(0, 30).toArray(String[]::new));
+    local.close();
+    open();
+    for (String id : ids.subList(30, 41)) {
+      append(id);
+    }
+    start(candidate -> {});
+    Manifest latest = awaitIdle();
+    assertThat(latest.epoch()).isEqualTo(1);
+    assertThat(latest.resolution().mentions()).isEqualTo(41);
+    assertThat(idsIn(latest)).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(latest.report().stages()).hasSize(3);
+  }
+
+  @Test
+  void aMentionAcknowledgedJustBeforeAPublishIsInTheFollowingEpoch() throws Exception {
+    append("first");
+    start(
+        candidate -> {
+          if (candidate.epoch() == 1) {
+            append("late");
+          }
+        });
+    assertThat(awaitIdle().epoch()).isEqualTo(2);
+    assertThat(idsIn(pointer().latest())).containsExactlyInAnyOrder("first", "late");
+    assertThat(idsIn(pointer().at(1).orElseThrow())).containsExactly("first");
+  }
+
+  @Test
+  void epochsGoOnUntilTheSearchHasSettled() throws Exception {
+    unsettledEpochs.set(2);
+    append("a");
+    start(candidate -> {});
+    assertThat(awaitIdle().epoch()).isEqualTo(3);
+  }
+
+  @Test
+  void aRequestForARefitIsTakenUpOnceEvenIfItsFirstAttemptFails() throws Exception {
+    pointer().requestRefit();
+    start(
+        candidate -> {
+          if (refits.size() == 1) {
+            throw new IOException("no server has loaded it");
+          }
+        });
+    awaitIdle();
+    append("a");
+    assertThat(awaitIdle().epoch()).isEqualTo(2);
+    assertThat(refits).containsExactly(true, true, false);
+  }
+
+  @Test
+  void nothingIsPublishedUntilItIsLoaded() throws Exception {
+    append("a");
+    start(
+        candidate -> {
+          throw new IOException("no server has loaded it");
+        });
+    await(() -> loop.status().failuresInARow() >= 2);
+    assertThat(loop.status().lastError()).contains("no server");
+    assertThat(pointer().latest().epoch()).isZero();
+  }
+
+  @Test
+  void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
+    append("a");
+    pointer().record(Attempts.of(1).failed("IOException", "no room", 1).running(null));
+    local.close();
+    open();
+    List<Attempts> seen = new CopyOnWriteArrayList<>();
+    start(candidate -> seen.add(pointer().attempts()));
+    Manifest published = awaitIdle();
+    assertThat(seen.get(0).failures()).isEqualTo(2);
+    assertThat(seen.get(0).cause()).isEqualTo("DistributorStopped");
+    assertThat(pointer().attempts().areFailingAfter(published)).isFalse();
+  }
+
+  @Test
+  void aPublishWithAnUnknownOutcomeIsSettledWithoutBuildingAgain() throws Exception {
+    AtomicInteger calls = new AtomicInteger();
+    publisher =
+        next -> {
+          if (calls.incrementAndGet() > 1) {
+            pointer().publish(next);
+          }
+          throw new IOException("the connection was lost");
+        };
+    append("a");
+    start(candidate -> {});
+    assertThat(idsIn(awaitIdle())).containsExactly("a");
+    assertThat(refits).hasSize(1);
+    assertThat(running).isNotDone();
+  }
+
+  @Test
+  void aDistributorThatLostToARivalStops() throws Exception {
+    Manifest rival = build("a");
+    publisher =
+        next -> {
+          pointer().publish(rival);
+          publisher = again -> pointer().publish(again);
+          throw new IOException("the connection was lost");
+        };
+    append("b");
+    start(candidate -> {});
+    assertThatThrownBy(running::get).hasCauseInstanceOf(DeposedException.class);
+    assertThat(pointer().latest()).isEqualTo(rival);
+  }
+
+  @Test
+  void failedAttemptsDoNotPileUpBlobs() throws Exception {
+    Manifest first = publish("a", "b", "c");
+    append("d");
+    start(
+        candidate -> {
+          if (refits.size() < 4) {
+            throw new IOException("no server has loaded it");
+          }
+        });
+    await(() -> pointer().latest().epoch() == 2);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(first, pointer().latest()));
+  }
+
+  @Test
+  void aDeposedDistributorDoesNotDiscardItsSuccessorsAttempt() throws Exception {
+    Manifest successors = build("a");
+    deposed = true;
+    Collector collector = new Collector(watchedStorage(), Duration.ZERO, System::nanoTime);
+    assertThatThrownBy(collector::discardAttempts).isInstanceOf(DeposedException.class);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(successors));
+  }
+
+  @Test
+  void theUploadsOfARestoreOutlastFailedAttemptsAndGoOnceTheServiceIsNotEmpty() throws Exception {
+    long upload = local.storage.blobs().write(new byte[1], Blobs.STAGED);
+    Collector collector = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    Manifest empty =
+        new Manifest(
+            1, 0, Cut.EMPTY, Resolution.EMPTY, pointer().latest().segments(), EpochReport.NONE);
+    pointer().publish(empty);
+    collector.saw(empty);
+    collector.discardAttempts();
+    collector.collect();
+    assertThat(storedBlobs()).contains(upload);
+
+    collector.saw(publish("a"));
+    collector.collect();
+    assertThat(storedBlobs()).doesNotContain(upload);
+  }
+
+  private Set<Long> storedBlobs() throws IOException {
+    return local.storage.blobs().list().stream().map(Blobs.Listed::id).collect(Collectors.toSet());
+  }
+
+  private static Set<Long> blobsOf(Manifest... manifests) {
+    return List.of(manifests).stream()
+        .flatMap(manifest -> manifest.segments().stream())
+        .flatMap(List::stream)
+        .map(Segment::blob)
+        .collect(Collectors.toSet());
+  }
+
+  private Manifest publish(String... ids) throws Exception {
+    Manifest next = build(ids);
+    pointer().publish(next);
+    return next;
+  }
+
+  @Test
+  void aSnapshotIsKeptForTheRetentionAfterTheNextAndThenCollected() throws Exception {
+    AtomicLong clock = new AtomicLong(-500);
+    Collector collector = new Collector(local.storage, Duration.ofNanos(100), clock::get);
+    for (int i = 0; i < 3; i++) {
+      collector.saw(publish("same"));
+    }
+    Manifest third = pointer().latest();
+    build("abandoned attempt");
+    clock.addAndGet(1000);
+    Manifest fourth = publish("same");
+    collector.saw(fourth);
+    Manifest pending = build("outcome unknown");
+
+    clock.addAndGet(99);
+    collector.collect();
+    assertThat(pointer().oldest()).isEqualTo(3);
+    assertThat(storedBlobs()).isEqualTo(blobsOf(third, fourth, pending));
+
+    clock.addAndGet(1);
+    collector.collect();
+    assertThat(pointer().oldest()).isEqualTo(4);
+    assertThat(storedBlobs())
+        .isEqualTo(blobsOf(fourth, pending))
+        .isNotEqualTo(blobsOf(third, fourth, pending));
+  }
+
+  /** Publishes a snapshot whose two files replace all before, and claim to have this size. */
+  private Manifest publishFiles(long bytes) throws Exception {
+    long epoch = pointer().latest().epoch() + 1;
+    List<Segment> stack = new ArrayList<>();
+    for (Family family : List.of(Family.RECORD, Family.DIRECTORY)) {
+      long blob = local.storage.blobs().put(Files.createTempFile(folder, "blob", ""), epoch);
+      stack.add(new Segment(family, blob, bytes, 0, 0, Long.MAX_VALUE));
+    }
+    Manifest next =
+        new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, List.of(stack), EpochReport.NONE);
+    pointer().publish(next);
+    return next;
+  }
+
+  @Test
+  void oldSnapshotsKeepTheirRecordAndOnlySoMuchOfTheRest() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    Collector collector = new Collector(local.storage, Duration.ofHours(1), clock::get);
+    Manifest[] epochs = new Manifest[4];
+    for (int i = 0; i < epochs.length; i++) {
+      epochs[i] = publishFiles(Collector.SPARE_BYTES_PER_SHARD / 2);
+      collector.saw(epochs[i]);
+    }
+    clock.set(Collector.WHOLE_FOR.toNanos() - 1);
+    collector.collect();
+    assertThat(storedBlobs()).isEqualTo(blobsOf(epochs));
+
+    clock.incrementAndGet();
+    collector.collect();
+    Set<Long> expected = new HashSet<>(blobsOf(epochs[1], epochs[2], epochs[3]));
+    expected.add(Segment.recordOf(epochs[0].segments().get(0)).get(0).blob());
+    assertThat(storedBlobs()).isEqualTo(expected);
+    assertThat(pointer().at(1)).contains(epochs[0]);
+  }
+
+  @Test
+  void aCollectorThatSleptThroughItsRivalsEpochsDeletesNothingOfTheirs() throws Exception {
+    Collector sleeper = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    sleeper.saw(publish("a", "b", "c", "d", "e", "f"));
+    publish("g");
+    Manifest latest = publish("h");
+    pointer().retireBefore(latest.epoch());
+    sleeper.collect();
+    assertThat(storedBlobs()).containsAll(blobsOf(latest));
+  }
+}

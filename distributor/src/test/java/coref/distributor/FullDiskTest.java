@@ -1,0 +1,243 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.distributor.disk.Collector;
+import coref.distributor.disk.Rations;
+import coref.inference.context.Settings;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Resolution.Phase;
+import coref.inference.schema.Tables;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.mentions.Mention;
+import coref.store.Blobs;
+import coref.store.Storage;
+import coref.store.local.LocalStorage;
+import coref.store.log.Batch;
+import coref.store.log.IngestLog;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.PoolWorkers;
+import coref.store.worker.Site;
+import coref.store.worker.StoredModels;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A refit that is under way when the disk fills. Disk and clock are simulated. */
+final class FullDiskTest {
+  private static final int BASE = 10_500;
+  private static final int DAY = 40;
+
+  /** Enough for a day, but not for a slice of the refit. */
+  private static final long LITTLE = 150_000;
+
+  private static final long AMPLE = 1L << 40;
+
+  @TempDir Path folder;
+  private final Disk disk = new Disk();
+  private Storage files;
+  private Site site;
+  private PoolWorkers workers;
+  private EpochBuilder builder;
+  private Collector collector;
+  private Manifest snapshot;
+  private long now;
+  private int sent;
+
+  @BeforeEach
+  void beginARefit() throws Exception {
+    files = LocalStorage.open(folder, 2);
+    record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
+      @Override
+      public void close() {}
+    }
+    Storage storage = new Parts(files.log(), disk, files.pointer());
+    site = new Site(storage, new SegmentFolder(folder.resolve("segments"), disk, disk::reported));
+    workers = new PoolWorkers(site, 2);
+    Settings search = Settings.STANDARD.withSliceMentions(BASE / 6);
+    builder =
+        new EpochBuilder(
+            site, workers, search, models -> EpochBuilder.inference(models, search), () -> now);
+    collector = new Collector(storage, Duration.ZERO, () -> now);
+    snapshot = files.pointer().latest();
+    send(BASE);
+    publish();
+    files.pointer().requestRefit();
+    publish();
+    assertThat(resolution().refit().phase()).isEqualTo(Phase.RESCORING);
+  }
+
+  @AfterEach
+  void close() {
+    workers.close();
+    site.segments().close();
+    files.close();
+  }
+
+  @Test
+  void aDayGoesBeforeTheRefitWhichEndsOnceThereIsRoom() throws Exception {
+    Resolution before = resolution();
+    disk.leave(LITTLE);
+    send(DAY);
+    assertThat(publish()).as("attempts").isOne();
+    assertThat(resolution().refit().slice()).isEqualTo(before.refit().slice());
+    assertThat(builder.isWorthAnEpoch(snapshot)).as("while nothing is collected").isFalse();
+
+    // Whatever the estimates say, an attempt that has failed is repeated without the slice.
+    disk.leave(LITTLE);
+    disk.overstated = AMPLE;
+    send(DAY);
+    assertThat(publish()).as("attempts").isEqualTo(2);
+
+    disk.leave(AMPLE);
+    while (!resolution().settled()) {
+      publish();
+    }
+    assertThat(resolution().model()).isEqualTo(before.refit().model());
+    requireWholeAndExact();
+  }
+
+  @Test
+  void aRefitThatGetsNoRoomIsGivenUpAndItsTablesAreFreed() throws Exception {
+    Resolution before = resolution();
+    disk.leave(LITTLE);
+    send(DAY);
+    publish();
+    now += Rations.PATIENCE.toNanos();
+    assertThat(builder.isWorthAnEpoch(snapshot)).isTrue();
+    publish();
+    assertThat(resolution().settled()).isTrue();
+    assertThat(resolution().model()).isEqualTo(before.model());
+    assertThat(disk.free()).isGreaterThan(2 * LITTLE);
+    requireWholeAndExact();
+
+    // However long the disks have been full, the next refit gives compaction time to make room.
+    disk.leave(LITTLE);
+    publish();
+    now += Rations.PATIENCE.toNanos();
+    files.pointer().requestRefit();
+    publish();
+    assertThat(resolution().refit()).isNotNull();
+  }
+
+  private Resolution resolution() {
+    return snapshot.resolution();
+  }
+
+  private void send(int count) throws IOException {
+    List<Mention> mentions = IntStream.range(sent, sent + count).mapToObj(this::mention).toList();
+    sent += count;
+    for (Batch batch : Batch.of(mentions)) {
+      files.log().appender().append(batch).join();
+    }
+  }
+
+  private Mention mention(int number) {
+    int person = number % 4001;
+    Map<String, String> attrs =
+        Map.of("identifier", "P" + person * 7919, "email", person + "@example.org");
+    String name = "Maria " + Integer.toString(person * 104_729, 26).replaceAll("[0-9]", "z");
+    return new Mention("m" + number, null, Mention.Type.PERSON, name, attrs, null, 0, Map.of());
+  }
+
+  /** As the loop does. Returns the number of attempts. */
+  private int publish() throws Exception {
+    now += Rations.COLLECTION.toNanos();
+    for (int attempts = 1; ; attempts++) {
+      try {
+        snapshot =
+            builder.build(
+                snapshot, files.log().cut(snapshot.cut()), files.pointer().refitRequests());
+        files.pointer().publish(snapshot);
+        collector.saw(snapshot);
+        collector.collect();
+        return attempts;
+      } catch (IOException | UncheckedIOException e) {
+        assertThat(attempts).as("attempts that failed with %s", e).isLessThan(10);
+        collector.discardAttempts();
+      }
+    }
+  }
+
+  private void requireWholeAndExact() throws IOException {
+    Model model = StoredModels.load(disk, resolution().model().address());
+    Map<Long, Summary> entities = new HashMap<>();
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = site.segments().open(stack)) {
+        Lookup lookup = new Lookup(view, Tables.of(resolution().generation()));
+        view.scan(
+            Tables.MENTIONS,
+            (handle, row) -> {
+              entities
+                  .computeIfAbsent(lookup.assignment(handle).entity(), id -> model.empty())
+                  .add(model.summarize(Lookup.mentionOf(row)));
+              return true;
+            });
+      }
+    }
+    assertThat(resolution().mentions()).isEqualTo(sent);
+    assertThat(resolution().score())
+        .isEqualTo(entities.values().stream().mapToLong(Summary::score).sum());
+  }
+
+  /** Blobs up to a capacity. */
+  private final class Disk implements Blobs {
+    private final Map<Long, Long> sizes = new HashMap<>();
+    private long capacity = AMPLE;
+    volatile long overstated;
+
+    synchronized long free() {
+      return capacity - sizes.values().stream().mapToLong(size -> size).sum();
+    }
+
+    long reported() {
+      return free() + overstated;
+    }
+
+    synchronized void leave(long bytes) {
+      capacity += bytes - free();
+    }
+
+    @Override
+    public synchronized long put(Path file, long epoch) throws IOException {
+      if (Files.size(file) > free()) {
+        throw new IOException("No space left on device");
+      }
+      long id = files.blobs().put(file, epoch);
+      sizes.put(id, Files.size(file));
+      return id;
+    }
+
+    @Override
+    public void fetch(long id, Path file) throws IOException {
+      files.blobs().fetch(id, file);
+    }
+
+    @Override
+    public List<Listed> list() throws IOException {
+      return files.blobs().list();
+    }
+
+    @Override
+    public synchronized void delete(long id) throws IOException {
+      files.blobs().delete(id);
+      sizes.remove(id);
+    }
+  }
+}

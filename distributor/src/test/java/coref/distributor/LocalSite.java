@@ -1,0 +1,48 @@
+package coref.distributor;
+
+import coref.query.SnapshotReader;
+import coref.query.shard.ShardAnswers;
+import coref.store.Storage;
+import coref.store.local.LocalStorage;
+import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.PoolWorkers;
+import coref.store.worker.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** Local storage, segments and workers in one folder. */
+final class LocalSite implements AutoCloseable {
+  final Storage storage;
+  final Site site;
+  final PoolWorkers workers;
+
+  LocalSite(Path folder, int shards) throws IOException {
+    storage = LocalStorage.open(folder, shards);
+    site = new Site(storage, new SegmentFolder(folder.resolve("segments"), storage.blobs()));
+    workers = new PoolWorkers(site, 2);
+  }
+
+  SnapshotReader reader(Manifest snapshot) {
+    return new SnapshotReader(
+        snapshot,
+        (epoch, shard, request) -> {
+          try (ShardView view = site.segments().open(snapshot.segments().get(shard))) {
+            int generation = snapshot.resolution().generation();
+            return CompletableFuture.completedFuture(
+                ShardAnswers.answer(view, generation, request));
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+    site.segments().close();
+    storage.close();
+  }
+}

@@ -1,0 +1,205 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.context.Counts;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.KeyRange;
+import coref.inference.schema.Resolution.Phase;
+import coref.inference.schema.Resolution.Refit;
+import coref.inference.stages.decisions.Ruling;
+import coref.inference.stages.fitting.Fitting;
+import coref.model.Decision;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.mentions.Mention;
+import coref.store.log.Batch;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.log.NamePartitioner;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Share;
+import coref.store.worker.StoredModels;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Cuts that are taken in passes by name. */
+final class PassPlanTest {
+  private static final int SHARDS = 2;
+  private static final int COMPANIES = 320;
+  private static final int REQUESTS = 6;
+
+  /** Five passes take the requests. */
+  private static final Settings SEARCH = Settings.STANDARD.withFullMentions(100);
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private IngestLog.Appender log;
+  private Manifest snapshot;
+  private final List<String> sent = new ArrayList<>();
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, SHARDS);
+    log = local.storage.log().appender();
+    snapshot = local.storage.pointer().latest();
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  @Test
+  void everyMentionAndRulingIsInExactlyOnePassOrHalfOfOne() throws IOException {
+    for (int request = 0; request < 24; request++) {
+      sendEachCompanyOnce();
+      Decision decision = new Decision(Decision.Kind.SAME, "ruled" + request, "z");
+      log.append(Batch.of(new Ruling(decision, false, new Ruling.Signature(1, 0, "", "")))).join();
+      sent.add(decision.first());
+    }
+    sent.sort(null);
+    LogSource cut = LogSource.between(Cut.EMPTY, cut());
+    for (int passes : new int[] {4, 7, 12, 16, 23}) {
+      PassPlan plan = new PassPlan(cut, passes, passes % 2 == 1);
+      List<String> read = new ArrayList<>();
+      for (int pass = 0; pass < passes; pass++) {
+        Share share = new Share(Share.Kind.ORDINARY, KeyRange.ALL, pass, passes);
+        assertThat(plan.isByName(share)).isEqualTo(pass > 0 || !plan.sampleFirst());
+        for (Share taken : pass % 3 == 0 ? share.halves() : List.of(share)) {
+          local.site.host(() -> read.addAll(idsOf(plan, taken)));
+        }
+      }
+      read.sort(null);
+      assertThat(read).as("%d passes", passes).isEqualTo(sent);
+    }
+  }
+
+  private static List<String> idsOf(PassPlan plan, Share share) {
+    List<String> ids = new ArrayList<>();
+    for (int part = 0; part < 3; part++) {
+      plan.mentionsOf(share)
+          .read(part, 3, one -> ids.add(one.id()), ruling -> ids.add(ruling.decision().first()));
+    }
+    return ids;
+  }
+
+  @Test
+  void theMentionsOfOneNameMeetInOnePassAndTheModelIsFittedToTheWholeLoad() throws IOException {
+    // The first request fills an epoch, and no more.
+    Settings search = SEARCH.withFullMentions(130);
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+    sendEachCompanyOnce();
+    snapshot = builder.build(snapshot, cut(), 0);
+
+    for (int request = 0; request < REQUESTS; request++) {
+      sendEachCompanyOnce();
+    }
+    snapshot = builder.build(snapshot, cut(), 0);
+
+    assertThat(snapshot.resolution().mentions()).isEqualTo(sent.size());
+    assertThat(snapshot.resolution().entities()).isEqualTo(COMPANIES);
+    assertThat(snapshot.resolution().model().version()).isEqualTo(modelOfAll());
+    assertThat(snapshot.resolution().model().corpusSize()).isEqualTo(sent.size());
+    assertThat(snapshot.resolution().refit()).isNull();
+    assertThat(snapshot.report().totals().get(Counts.OFFERS))
+        .as("one for each company, where random passes make one for each mention")
+        .isLessThan(2L * COMPANIES);
+  }
+
+  @Test
+  void aRefitInTheFirstPassIsReviewedThereAndNotWithAllThatFollows() throws IOException {
+    List<Refit> refits = new ArrayList<>();
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.site,
+            local.workers,
+            SEARCH,
+            models ->
+                (workers, epoch, pass, previous, source, refit) -> {
+                  refits.add(previous.refit());
+                  return EpochBuilder.inference(models, SEARCH)
+                      .resolve(workers, epoch, pass, previous, source, refit);
+                });
+    sendEachCompanyOnce();
+    snapshot = builder.build(snapshot, cut(), 0);
+    for (int request = 0; request < REQUESTS; request++) {
+      sendEachCompanyOnce();
+    }
+    snapshot = builder.build(snapshot, cut(), 0, 4000);
+
+    assertThat(snapshot.resolution().generation()).isOne();
+    assertThat(refits)
+        .hasSizeGreaterThan(3)
+        .noneMatch(refit -> refit != null && refit.phase() == Phase.REVIEWING);
+  }
+
+  @Test
+  void aLatePassThatFailsIsRepeatedAlone() throws IOException {
+    AtomicInteger runs = new AtomicInteger();
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.site,
+            local.workers,
+            SEARCH,
+            models ->
+                (workers, epoch, pass, previous, source, refit) -> {
+                  var outcome =
+                      EpochBuilder.inference(models, SEARCH)
+                          .resolve(workers, epoch, pass, previous, source, refit);
+                  if (runs.incrementAndGet() == 4) {
+                    throw new IllegalStateException("a node has died");
+                  }
+                  return outcome;
+                });
+    for (int request = 0; request < REQUESTS; request++) {
+      sendEachCompanyOnce();
+    }
+    snapshot = builder.build(snapshot, cut(), 0);
+
+    assertThat(runs).hasValue(6);
+    assertThat(snapshot.resolution().mentions()).isEqualTo(sent.size());
+    assertThat(snapshot.resolution().quarantine().mentions()).isZero();
+  }
+
+  private void sendEachCompanyOnce() {
+    NamePartitioner request = new NamePartitioner();
+    for (int company = 0; company < COMPANIES; company++) {
+      String code = Long.toString(new SplittableRandom(company).nextLong(1L << 40, 1L << 41), 36);
+      String id = "m" + sent.size();
+      Map<String, String> attrs = Map.of("identifier", code);
+      request.add(
+          new Mention(id, null, Mention.Type.COMPANY, code + " Ltd", attrs, "filed ".repeat(40)));
+      sent.add(id);
+    }
+    log.appendPartitions(request.take()).join();
+  }
+
+  private String modelOfAll() throws IOException {
+    Sample all = new Sample(1);
+    LogSource log = LogSource.between(Cut.EMPTY, snapshot.cut());
+    local.site.host(
+        () -> {
+          log.read(0, 1, all::offer);
+          return null;
+        });
+    Model used = StoredModels.load(local.storage.blobs(), snapshot.resolution().model().address());
+    return Fitting.fit(new SampleBySource(used.sources(), List.of(all))).version();
+  }
+
+  private Cut cut() throws IOException {
+    return local.storage.log().cut(snapshot.cut());
+  }
+}

@@ -1,0 +1,429 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.context.Counts;
+import coref.inference.context.OverflowException;
+import coref.inference.context.Settings;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Quarantined;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Tables;
+import coref.inference.stages.decisions.Ruling;
+import coref.inference.stages.decisions.Tied;
+import coref.model.Decision;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.mentions.Mention;
+import coref.query.SnapshotReader;
+import coref.query.results.Page;
+import coref.query.results.QuarantinedMention;
+import coref.store.log.Batch;
+import coref.store.log.Cut;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.Format;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.StoredModels;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Real epochs, with a bug planted in one stage. Every snapshot is checked to be whole and exact.
+ */
+@Timeout(300)
+final class QuarantineTest {
+  private static final String POISON = "poison";
+
+  /** Always the same instance, as the JVM's OutOfMemoryError is. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final ArithmeticException BUG = new ArithmeticException("a planted bug");
+
+  @TempDir Path folder;
+  private LocalSite local;
+  private EpochPointer pointer;
+  private EpochBuilder builder;
+  private final Map<String, Mention> sent = new HashMap<>();
+  private final Map<String, Long> entityOf = new HashMap<>();
+
+  /** Is told the name of each stage before it runs, on the distributor's thread. */
+  private Consumer<String> beforeStage = stage -> {};
+
+  private String buggyStage = "none";
+  private Stage bug = (shard, mail, tally) -> PlantedWorkers.failOnPoison(shard);
+  private boolean killsDistributor;
+
+  /** Nothing in the product catches this, as nothing outlives the process. */
+  private static final class Death extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+
+  /** Adds the bug to the buggy stage. */
+  private final class PlantedWorkers implements EpochWorkers {
+    private final EpochWorkers real;
+
+    PlantedWorkers(EpochWorkers real) {
+      this.real = real;
+    }
+
+    @Override
+    public Tally run(Stage stage) {
+      beforeStage.accept(stage.name());
+      if (!stage.name().contains(buggyStage)) {
+        return real.run(stage);
+      }
+      try {
+        return real.run(stage.then(bug));
+      } catch (ArithmeticException e) {
+        if (killsDistributor) {
+          throw new Death();
+        }
+        throw e;
+      }
+    }
+
+    private static void failOnPoison(Shard shard) {
+      Lookup lookup = new Lookup(shard, Tables.of(0));
+      shard.scan(
+          Tables.CHANGES,
+          (handle, row) -> {
+            if (POISON.equals(lookup.evidence(handle).doc())) {
+              throw BUG;
+            }
+            return true;
+          });
+    }
+
+    @Override
+    public Sharding sharding() {
+      return real.sharding();
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return real.reports();
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+  }
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, 2);
+    pointer = local.storage.pointer();
+    startDistributor();
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  private void startDistributor() {
+    builder =
+        new EpochBuilder(
+            local.site,
+            (base, mentions) -> new PlantedWorkers(local.workers.begin(base, mentions)),
+            Settings.STANDARD,
+            models -> EpochBuilder.inference(models, Settings.STANDARD));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Dispatch", "Gather", "Report"})
+  void theMentionAtFaultIsQuarantinedAndJoinsItsEntityWhenTheBugIsMended(String stage)
+      throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    buggyStage = stage;
+    send(60, 120, "m70"::equals);
+    settle();
+    assertThat(quarantine())
+        .singleElement()
+        .matches(found -> found.id().equals("m70") && found.reason().error().contains("planted"));
+    assertThat(entityOf.get("m69")).isEqualTo(entityOf.get("m71"));
+
+    pointer.requestRetry();
+    assertThat(publish().quarantine()).isEqualTo(new Resolution.Quarantine(1, 0, 1));
+    buggyStage = "none";
+    pointer.requestRetry();
+    publish();
+    assertThat(quarantine()).isEmpty();
+    assertThat(entityOf.get("m70")).isEqualTo(entityOf.get("m71"));
+  }
+
+  @Test
+  void aMentionThatKillsEachDistributorIsFoundByItsSuccessors() throws Exception {
+    buggyStage = "Gather";
+    killsDistributor = true;
+    send(0, 60, "m7"::equals);
+    settle();
+    assertThat(quarantine()).extracting(QuarantinedMention::id).containsExactly("m7");
+  }
+
+  @Test
+  void aMentionAtFaultIsFoundAlsoInTheEpochThatARestoreSkipsTo() throws Exception {
+    buggyStage = "Gather";
+    send(0, 6, "m4"::equals);
+    Manifest empty = pointer.latest();
+    Provenance provenance =
+        new Provenance(Format.CURRENT, new Provenance.Restore("an export", empty.epoch(), 10, 0));
+    Manifest restored =
+        new Manifest(
+            9, 0, empty.cut(), empty.resolution(), 0, empty.stacks(), empty.report(), provenance);
+    Cut cut = local.storage.log().cut(empty.cut());
+    for (int attempt = 0; attempt < 5 && pointer.latest().isEmpty(); attempt++) {
+      builder.attempts().follow(empty.epoch() + 1); // As the loop does.
+      try {
+        pointer.publish(builder.build(restored, cut, 0));
+      } catch (ArithmeticException e) {
+        assertThat(e).isSameAs(BUG);
+      }
+    }
+    assertThat(pointer.latest().epoch()).isEqualTo(10);
+    assertThat(quarantine()).extracting(QuarantinedMention::id).containsExactly("m4");
+  }
+
+  @Test
+  void withManyAtFaultTheEpochIsPublishedAndLaterOnesReleaseTheInnocent() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    buggyStage = "Dispatch";
+    send(60, 180, id -> id.endsWith("0"));
+    assertThat(publish().settled()).isFalse();
+    assertThat(quarantine()).hasSizeGreaterThan(12);
+    settle();
+    assertThat(quarantine())
+        .hasSize(12)
+        .allMatch(
+            found -> found.id().endsWith("0") && found.reason().failedAt() != Quarantined.SUSPECT);
+    for (int first = 60; first < 180; first += 30) {
+      assertThat(entityOf.get("m" + (first + 1))).isEqualTo(entityOf.get("m" + (first + 2)));
+    }
+  }
+
+  @Test
+  void aRevisionAtFaultLeavesItsEntityAndDecisionsWaitUntilItIsCorrected() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    decide("m1", "m30", 1);
+    publish();
+    buggyStage = "Dispatch";
+    send(List.of(mention(1, POISON, 1), mention(60, POISON, 0)));
+    publish();
+    decide("m60", "m40", 2);
+    pointer.requestRefit();
+    assertThat(settle().contradicted()).isEqualTo(2);
+    assertThat(quarantine()).extracting(QuarantinedMention::id).containsOnly("m1", "m60");
+
+    send(List.of(mention(1, null, 2), mention(60, null, 1)));
+    assertThat(publish().contradicted()).isZero();
+    assertThat(quarantine()).isEmpty();
+    assertThat(entityOf.get("m1")).isEqualTo(entityOf.get("m30"));
+    assertThat(entityOf.get("m60")).isEqualTo(entityOf.get("m40"));
+  }
+
+  @Test
+  void aRulingAtFaultQuarantinesItsMentions() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    buggyStage = "Regroup";
+    bug = (shard, mail, tally) -> failIf(tally.get(Counts.WORK) > 0);
+    decide("m1", "m30", 1);
+    send(60, 90, id -> false);
+    assertThat(publish().decisions()).isOne();
+    assertThat(quarantine()).extracting(QuarantinedMention::id).containsOnly("m1", "m30");
+    assertThat(pointer.latest().resolution().contradicted()).as("they are apart").isOne();
+
+    buggyStage = "none";
+    pointer.requestRetry();
+    assertThat(publish().contradicted()).isZero();
+    assertThat(entityOf.get("m1")).isEqualTo(entityOf.get("m30"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Read", "WriteSegments"})
+  void anOutageQuarantinesNothingHoweverLongItLasts(String stage) throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    send(60, 61, id -> false);
+    int[] failuresLeft = {30};
+    beforeStage = name -> failIf(name.contains(stage) && failuresLeft[0]-- > 0);
+    Resolution after = publish();
+    assertThat(failuresLeft[0]).isNegative();
+    assertThat(after.quarantine().mentions()).isZero();
+    assertThat(pointer.latest().report().totals()).containsEntry("passes", 1L);
+  }
+
+  @Test
+  void aRefitThatKeepsFailingIsGivenUp() throws Exception {
+    send(0, 60, id -> false);
+    Resolution before = publish();
+    beforeStage = stage -> failIf(stage.contains("Survey"));
+    send(60, 200, id -> false);
+    assertThat(settle().model().version()).isEqualTo(before.model().version());
+    assertThat(quarantine()).isEmpty();
+  }
+
+  @Test
+  void aRefitThatOverflowsIsGivenUpWithoutHalvingTheCutDownToOneMention() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    beforeStage =
+        stage -> {
+          if (stage.contains("Survey")) {
+            throw new OverflowException("too much");
+          }
+        };
+    send(60, 200, id -> false);
+    pointer.requestRefit();
+    assertThat(publish().refit()).isNull();
+    assertThat(pointer.latest().report().totals().get("passes")).isLessThan(10);
+    assertThat(pointer.attempts().failures()).isZero();
+  }
+
+  @Test
+  void retriesAreRequestedUnattendedAndEverLessOften() throws Exception {
+    AtomicLong clock = new AtomicLong();
+    RetrySchedule schedule = new RetrySchedule(pointer, clock::get);
+    List<Integer> due = new ArrayList<>();
+    for (int tick = 1; tick <= 8; tick++) {
+      clock.addAndGet(RetrySchedule.FIRST_DELAY.toNanos());
+      if (schedule.isDue(new Resolution.Quarantine(1, 0, pointer.retryRequests()))) {
+        due.add(tick);
+      }
+    }
+    assertThat(due).containsExactly(1, 3, 7);
+  }
+
+  private static void failIf(boolean condition) {
+    if (condition) {
+      throw new IllegalStateException("an executor was lost");
+    }
+  }
+
+  /** Three in a row are of one person. */
+  private static Mention mention(int number, String doc, long revision) {
+    int person = number / 3;
+    String name = "Maria " + (char) ('A' + person % 26) + "ka" + (char) ('a' + person / 26) + "for";
+    Map<String, String> attrs = Map.of("identifier", "P-" + (1_000_003L * (person + 11)));
+    return new Mention(
+        "m" + number, doc, Mention.Type.PERSON, name, attrs, null, revision, Map.of());
+  }
+
+  private void send(int from, int to, Predicate<String> poisoned) throws IOException {
+    send(
+        IntStream.range(from, to)
+            .mapToObj(i -> mention(i, poisoned.test("m" + i) ? POISON : null, 0))
+            .toList());
+  }
+
+  private void send(List<Mention> mentions) throws IOException {
+    mentions.forEach(mention -> sent.put(mention.id(), mention));
+    for (Batch batch : Batch.of(mentions)) {
+      local.storage.log().appender().append(batch).join();
+    }
+  }
+
+  private void decide(String first, String second, long ticket) throws IOException {
+    Decision decision = new Decision(Decision.Kind.SAME, first, second);
+    Ruling ruling = new Ruling(decision, false, new Ruling.Signature(ticket, 0, "", ""));
+    local.storage.log().appender().append(Batch.of(ruling)).join();
+  }
+
+  private Resolution settle() throws Exception {
+    Resolution resolution = publish();
+    return resolution.settled() ? resolution : settle();
+  }
+
+  /** Repeats failed attempts, as the loop does, and replaces a distributor that has died. */
+  private Resolution publish() throws Exception {
+    Manifest base = pointer.latest();
+    Throwable last = null;
+    for (int attempt = 0; attempt < 40; attempt++) {
+      try {
+        pointer.publish(
+            builder.build(base, local.storage.log().cut(base.cut()), pointer.refitRequests()));
+        return checked(pointer.latest());
+      } catch (RuntimeException e) {
+        last = e;
+      } catch (Death e) {
+        startDistributor();
+      }
+    }
+    throw new AssertionError("the epoch is never published", last);
+  }
+
+  private Resolution checked(Manifest snapshot) throws IOException {
+    Resolution resolution = snapshot.resolution();
+    Model model = StoredModels.load(local.storage.blobs(), resolution.model().address());
+    Map<Long, Summary> entities = new HashMap<>();
+    entityOf.clear();
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        Lookup lookup = new Lookup(view, resolution);
+        view.scan(
+            Tables.MENTIONS,
+            (handle, row) -> {
+              Mention mention = Lookup.mentionOf(row);
+              assertThat(mention).isEqualTo(sent.get(mention.id()));
+              long entity = lookup.assignment(handle).entity();
+              entityOf.put(mention.id(), entity);
+              entities
+                  .computeIfAbsent(entity, absent -> model.empty())
+                  .add(model.summarize(mention).tie(Tied.now(view, handle)));
+              return true;
+            });
+      }
+    }
+    assertThat(entityOf.keySet()).isEqualTo(sent.keySet());
+    assertThat(resolution.entities()).isEqualTo(entities.size());
+    assertThat(resolution.score())
+        .isEqualTo(entities.values().stream().mapToLong(Summary::score).sum());
+    assertThat(quarantine())
+        .hasSize((int) resolution.quarantine().mentions())
+        .allMatch(
+            found ->
+                reader().entity(found.entity(), 2, null).join().orElseThrow().entity().size() == 1);
+    return resolution;
+  }
+
+  private List<QuarantinedMention> quarantine() {
+    Page<QuarantinedMention> page = reader().quarantine(5, null).join();
+    List<QuarantinedMention> all = new ArrayList<>(page.items());
+    while (page.next() != null) {
+      page = reader().quarantine(5, page.next()).join();
+      all.addAll(page.items());
+    }
+    return all;
+  }
+
+  private SnapshotReader reader() {
+    return local.reader(pointer.latestIfKnown().orElseThrow());
+  }
+}

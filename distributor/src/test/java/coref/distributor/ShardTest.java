@@ -1,0 +1,442 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Tally;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Tables;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.ChunkReader;
+import coref.store.Seeds;
+import coref.store.compaction.Compactor;
+import coref.store.log.Cut;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Family;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.ShardTask;
+import coref.store.worker.WriteSegments;
+import coref.store.worker.Writes;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One shard of three through stages, epochs and compaction, with tiny files. */
+final class ShardTest {
+  private static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
+  private static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
+  private static final Table SCRATCH = new Table(5, "scratch", Table.Kind.SCRATCH);
+  private static final List<Table> TABLES =
+      List.of(
+          TEXT, PACKED, SCRATCH, Tables.REDIRECTS, Tables.of(0).keys(), Tables.of(0).entities());
+  private static final Sharding SHARDING = new Sharding(3);
+  private static final int SHARD = 2;
+
+  @TempDir Path folder;
+  private final Random random = Seeds.random();
+  private final Map<Table, NavigableMap<Long, String>> expected = new HashMap<>();
+  private LocalSite local;
+  private Manifest manifest = Manifest.empty(SHARDING.shards(), 0);
+  private long compactedBytes;
+
+  @BeforeEach
+  void open() throws IOException {
+    local = new LocalSite(folder, SHARDING.shards());
+    TABLES.forEach(table -> expected.put(table, new TreeMap<>()));
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  private void epoch(int stages, Compactor.Limits limits, Consumer<Shard> work) throws IOException {
+    try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
+      for (int stage = 0; stage < stages; stage++) {
+        workers.run(
+            (shard, mail, tally) -> {
+              if (shard.index() == SHARD) {
+                work.accept(shard);
+              }
+            });
+      }
+      Tally written = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
+      compactedBytes += written.get(WriteSegments.COMPACTED_BYTES);
+      Manifest next =
+          new Manifest(
+              manifest.epoch() + 1,
+              0,
+              Cut.EMPTY,
+              Resolution.EMPTY,
+              WriteSegments.stacks(written),
+              EpochReport.NONE);
+      manifest = Manifest.fromBytes(next.toBytes());
+      assertThat(manifest).isEqualTo(next);
+    }
+  }
+
+  private static Compactor.Limits limits(long youngBytes, long fileBytes) {
+    Compactor.Limits usual = Compactor.Limits.DEFAULT;
+    return new Compactor.Limits(youngBytes, fileBytes, usual.ratio(), usual.mostGarbage());
+  }
+
+  private long freshKey() {
+    long first = SHARDING.firstKey(SHARD);
+    return first + random.nextLong(SHARDING.lastKey(SHARD) - first);
+  }
+
+  /** New and old keys, clustered ones, and the shard's two ends. */
+  private long anyKey(Table table) {
+    return switch (random.nextInt(10)) {
+      case 0 -> SHARDING.firstKey(SHARD) + random.nextInt(50);
+      case 1 -> SHARDING.lastKey(SHARD) - random.nextInt(50);
+      case 2, 3, 4, 5 -> freshKey();
+      default -> {
+        Long old = expected.get(table).ceilingKey(freshKey());
+        yield old == null ? freshKey() : old;
+      }
+    };
+  }
+
+  private byte[] row(int size) {
+    byte[] row = new byte[size];
+    random.nextBytes(row);
+    return row;
+  }
+
+  /** With a few bytes in the place of a few others, so that it is stored as a patch. */
+  private byte[] edited(byte[] row) {
+    int from = random.nextInt(row.length + 1);
+    int to = Math.min(row.length, from + random.nextInt(8));
+    byte[] between = row(random.nextInt(8));
+    return ByteBuffer.allocate(row.length - (to - from) + between.length)
+        .put(row, 0, from)
+        .put(between)
+        .put(row, to, row.length - to)
+        .array();
+  }
+
+  private static String show(byte[] row) {
+    return row == null ? null : HexFormat.of().formatHex(row);
+  }
+
+  private static byte[] rest(ChunkReader row) {
+    ByteWriter out = new ByteWriter();
+    row.copyRest(out);
+    return out.toBytes();
+  }
+
+  private void requireScan(Rows rows, Table table, long first, long last) {
+    List<Map.Entry<Long, String>> found = new ArrayList<>();
+    rows.scan(table, first, last, (key, row) -> found.add(Map.entry(key, show(row))));
+    assertThat(found)
+        .isEqualTo(List.copyOf(expected.get(table).subMap(first, true, last, true).entrySet()));
+  }
+
+  private void randomOperation(Shard shard) {
+    Table table = TABLES.get(random.nextInt(TABLES.size()));
+    NavigableMap<Long, String> rows = expected.get(table);
+    long key = anyKey(table);
+    int choice = random.nextInt(10_000);
+    if (choice < 2) {
+      shard.clear(table);
+      rows.clear();
+    } else if (choice < 100) {
+      requireScan(shard, table, key, Math.max(key, anyKey(table)));
+    } else if (choice < 1500) {
+      shard.delete(table, key);
+      rows.remove(key);
+    } else if (choice < 4000) {
+      assertThat(show(shard.get(table, key))).isEqualTo(rows.get(key));
+    } else {
+      byte[] old = shard.get(table, key);
+      byte[] row = old == null || random.nextInt(4) == 0 ? row(random.nextInt(160)) : edited(old);
+      shard.put(table, key, row);
+      rows.put(key, show(row));
+    }
+  }
+
+  @Test
+  void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
+    Compactor.Limits limits = new Compactor.Limits(3000, 20_000, 4, 0.3);
+    for (int i = 0; i < 120; i++) {
+      int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
+      epoch(
+          1 + random.nextInt(3),
+          limits,
+          shard -> {
+            for (int done = 0; done < operations; done++) {
+              randomOperation(shard);
+            }
+          });
+      expected.get(SCRATCH).clear();
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        for (Table table : TABLES) {
+          requireScan(view, table, 0, Long.MAX_VALUE);
+          expected
+              .get(table)
+              .forEach(
+                  (key, row) -> {
+                    assertThat(show(view.get(table, key))).isEqualTo(row);
+                    assertThat(show(view.parse(table, key, ShardTest::rest))).isEqualTo(row);
+                  });
+        }
+      }
+    }
+    assertThat(compactedBytes).isPositive();
+  }
+
+  @Test
+  void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
+    // The bounds are of a policy that draws lots, and hold for nearly every seed.
+    random.setSeed(1);
+    Compactor.Limits limits = limits(16_000, 200_000).withRoomUnknown();
+    long[] keys = new long[10_000];
+    epoch(
+        1,
+        limits,
+        shard -> {
+          for (int i = 0; i < keys.length; i++) {
+            keys[i] = freshKey();
+            shard.put(PACKED, keys[i], row(100));
+          }
+        });
+    long live = storedBytes();
+    for (int i = 0; i < 200; i++) {
+      epoch(
+          1,
+          limits,
+          shard ->
+              random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
+      assertThat(storedBytes()).isLessThan(2 * live);
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        assertThat(new LayerStack(view.layers()).column(PACKED, freshKey()))
+            .hasSizeLessThan(2 * (int) limits.ratio());
+      }
+    }
+    long written = 3 * live;
+    assertThat(compactedBytes).isLessThan(3 * written);
+  }
+
+  @Test
+  void smallChangesToLargeRowsWriteLittleAndLeaveEachRowInFewPieces() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
+    epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(1000))));
+    long whole = storedBytes();
+    Consumer<Shard> edit =
+        shard ->
+            LongStream.of(keys).forEach(k -> shard.put(PACKED, k, edited(shard.get(PACKED, k))));
+    for (int steps = 1; steps <= 7; steps++) {
+      epoch(1, unmerged, edit);
+    }
+    assertThat(storedBytes()).isLessThan(whole * 13 / 10);
+    epoch(1, unmerged, edit);
+    assertThat(storedBytes()).as("with the rows written anew").isGreaterThan(2 * whole);
+  }
+
+  @Test
+  void aSmallLayerBeneathFewLargeOnesIsNotMerged() throws IOException {
+    for (int rows : new int[] {20, 2000, 2000}) {
+      epoch(
+          1,
+          limits(1, 1 << 30),
+          shard -> LongStream.range(0, rows).forEach(i -> shard.put(PACKED, freshKey(), row(100))));
+    }
+    assertThat(compactedBytes).isZero();
+  }
+
+  @Test
+  void onAFullDiskTheRecordIsNotRewrittenForALittleGarbageAndOtherFamiliesAre() throws IOException {
+    Compactor.Limits cramped = limits(1, 1 << 30).within(1 << 30, 0);
+    long[] keys = LongStream.generate(this::freshKey).limit(4000).toArray();
+    for (Table table : List.of(Tables.REDIRECTS, PACKED)) {
+      for (int rows : new int[] {keys.length, keys.length / 4, 0}) {
+        epoch(
+            1,
+            cramped,
+            shard -> LongStream.of(keys).limit(rows).forEach(k -> shard.put(table, k, row(100))));
+      }
+      assertThat(compactedBytes > 0).isEqualTo(table.equals(PACKED));
+    }
+  }
+
+  @Test
+  void anEpochWithoutWritesMergesOnlyIfItIsUnhurried() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(2000).toArray();
+    for (int i = 0; i < 3; i++) {
+      epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
+    }
+    long before = storedBytes();
+    epoch(0, limits(1, 1 << 20), shard -> {});
+    assertThat(storedBytes()).isEqualTo(before);
+    epoch(0, limits(1, 1 << 20).unhurried(), shard -> {});
+    assertThat(storedBytes()).isLessThan(before / 2);
+  }
+
+  @Test
+  void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
+    Table keys = Tables.of(0).keys();
+    for (int i = 0; i < 2; i++) {
+      epoch(
+          1,
+          limits(1, 1 << 20),
+          shard -> {
+            for (int rows = 0; rows < 2000; rows++) {
+              List.of(Tables.REDIRECTS, PACKED, keys)
+                  .forEach(table -> shard.put(table, freshKey(), row(100)));
+            }
+          });
+    }
+    List<Segment> before = manifest.segments().get(SHARD);
+    epoch(1, limits(1, 1 << 20), shard -> shard.clear(keys));
+    assertThat(manifest.segments().get(SHARD))
+        .hasSize(4)
+        .isEqualTo(before.stream().filter(one -> one.family() != Family.GENERATION_0).toList());
+  }
+
+  @Test
+  void aClearedTablesSegmentStaysWhileASegmentAboveItHoldsPatchesOnIt() throws IOException {
+    Table entities = Tables.of(0).entities();
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
+    epoch(
+        1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(entities, k, row(1000))));
+    epoch(
+        1,
+        unmerged,
+        shard -> {
+          for (long key : keys) {
+            shard.put(entities, key, edited(shard.get(entities, key)));
+            shard.put(Tables.of(0).keys(), key, row(100));
+          }
+        });
+    epoch(1, unmerged, shard -> shard.clear(entities));
+
+    // A merge may take any of the oldest layers without the one that clears.
+    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      for (int layers = 1; layers <= view.layers().size(); layers++) {
+        LayerStack oldest = new LayerStack(view.layers().subList(0, layers));
+        assertThatCode(() -> oldest.scan(entities, (key, row) -> true)).doesNotThrowAnyException();
+      }
+      assertThat(view.get(entities, keys[0])).isNull();
+    }
+  }
+
+  @Test
+  void aHugeRowIsParsedInLittleMemoryAlsoOnceItHasBeenEdited() throws IOException {
+    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    long key = freshKey();
+    byte[] huge = row(16 << 20);
+    for (byte first = 1; first <= 2; first++) {
+      huge[0] = first;
+      epoch(1, unmerged, shard -> shard.put(PACKED, key, huge.clone()));
+      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        long[] allocatedAtStart = {0};
+        long parsed =
+            view.parse(
+                PACKED,
+                key,
+                row -> {
+                  allocatedAtStart[0] = threads.getCurrentThreadAllocatedBytes() - before;
+                  return row.varint();
+                });
+        assertThat(parsed).isEqualTo(first);
+        assertThat(allocatedAtStart[0]).isLessThan(huge.length / 4);
+      }
+    }
+    epoch(1, unmerged, shard -> shard.delete(PACKED, key));
+    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      assertThat(view.parse(PACKED, key, ChunkReader::varint)).isNull();
+    }
+  }
+
+  @Test
+  void shardsThatFillAlikeMergeInDifferentEpochs() throws IOException {
+    Set<Long> epochsOfFirstMerge = new HashSet<>();
+    for (int shard = 0; shard < 24; shard++) {
+      Sharding sharding = new Sharding(24);
+      List<Segment> stack = List.of();
+      for (long epoch = 1, merged = 0; merged == 0; epoch++) {
+        long first = sharding.firstKey(shard);
+        long step = (sharding.lastKey(shard) - first) / 1000;
+        // Two large layers, whose merge falls due in the third epoch.
+        int rows = epoch <= 2 ? 1000 : 50;
+        Compactor.Limits limits = new Compactor.Limits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
+        Stage fill =
+            (own, mail, tally) ->
+                LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
+        Writes writes =
+            new ShardTask(fill, sharding, shard, stack)
+                .run(local.site, List.of(), List.of())
+                .writes();
+        Tally tally =
+            new ShardTask(new WriteSegments(epoch, limits), sharding, shard, stack)
+                .run(local.site, List.of(writes), List.of())
+                .tally();
+        stack = WriteSegments.stacks(tally).get(0);
+        merged = tally.get(WriteSegments.COMPACTED_BYTES);
+        if (merged > 0) {
+          epochsOfFirstMerge.add(epoch);
+        }
+      }
+    }
+    assertThat(epochsOfFirstMerge).hasSizeGreaterThan(3);
+  }
+
+  private long storedBytes() {
+    return Segment.bytesOf(manifest.segments().get(SHARD));
+  }
+
+  @Test
+  void aTaskThatIsRunAgainStartsWithoutItsWritesAndGivesTheSameBytes() {
+    long key = freshKey();
+    Stage stage =
+        (shard, mail, tally) -> {
+          assertThat(shard.get(PACKED, key)).isNull();
+          shard.put(PACKED, key, new byte[] {1});
+        };
+    ShardTask task = new ShardTask(stage, SHARDING, SHARD, List.of());
+    assertThat(task.run(local.site, List.of(), List.of()).writes().bytes())
+        .isNotEmpty()
+        .isEqualTo(task.run(local.site, List.of(), List.of()).writes().bytes());
+  }
+
+  @Test
+  void aKeyOfAnotherShardIsRefused() {
+    assertThatThrownBy(
+            () -> epoch(1, Compactor.Limits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
+        .hasMessageContaining("not on shard 2");
+  }
+}

@@ -1,0 +1,32 @@
+package coref.inference.dataflow;
+
+/**
+ * Counts the bytes that one task holds: its messages, its writes, and what it unpacks from them.
+ * The count depends only on the task's input, so a task that is run again ends in the same way.
+ */
+public final class MemoryBudget {
+  private long limit = Long.MAX_VALUE;
+  private long held;
+
+  /** Stops a task that holds more than its limit. */
+  public static final class ExceededException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  /** There is no limit until this is called. */
+  public void limit(long bytes) {
+    limit = bytes;
+  }
+
+  /** Counts the bytes in. Throws {@link ExceededException} if that is over the limit. */
+  public void reserve(long bytes) {
+    held += bytes;
+    if (held > limit) {
+      throw new ExceededException();
+    }
+  }
+
+  public void release(long bytes) {
+    held -= bytes;
+  }
+}

@@ -1,0 +1,50 @@
+package coref.inference.dataflow;
+
+import java.io.Serializable;
+
+/**
+ * Which shard holds a key. A key is a non-negative long whose top 16 bits are its bucket, and a
+ * shard is a range of buckets. So a shard can be divided without rewriting a key.
+ */
+public record Sharding(int shards) implements Serializable {
+  public static final int BUCKETS = 1 << 16;
+
+  /** A key whose lowest so many bits are zero is short: files store it in fewer bytes. */
+  public static final int SHORT_KEY_ZEROS = 24;
+
+  private static final int LOW_BITS = 47;
+  private static final long LOW = (1L << LOW_BITS) - 1;
+
+  public Sharding {
+    if (shards < 1 || shards > BUCKETS) {
+      throw new IllegalArgumentException("shards is " + shards + "; expected 1 to " + BUCKETS);
+    }
+  }
+
+  /** The key for a hash. */
+  public static long key(long hash) {
+    return hash & Long.MAX_VALUE;
+  }
+
+  /** A key of 39 bits for a hash, for a table in which two hashes may share a row. */
+  public static long shortKey(long hash) {
+    return key(hash) & -(1L << SHORT_KEY_ZEROS);
+  }
+
+  /** The key for a hash, in the bucket of {@code neighbour} and so always on its shard. */
+  public static long beside(long neighbour, long hash) {
+    return (neighbour & ~LOW) | (hash & LOW);
+  }
+
+  public int shardOf(long key) {
+    return (int) ((key >>> LOW_BITS) * shards / BUCKETS);
+  }
+
+  public long firstKey(int shard) {
+    return (((long) shard * BUCKETS + shards - 1) / shards) << LOW_BITS;
+  }
+
+  public long lastKey(int shard) {
+    return shard == shards - 1 ? Long.MAX_VALUE : firstKey(shard + 1) - 1;
+  }
+}

@@ -1,0 +1,35 @@
+package coref.inference.dataflow;
+
+import java.io.Serializable;
+
+/**
+ * One step of an epoch, run once for each shard. Its writes, messages and tally depend only on its
+ * own fields, the shard's rows and the incoming messages, so it may be run again or twice at once.
+ */
+public interface Stage extends Serializable {
+  void run(Shard shard, Mail mail, Tally tally);
+
+  /** What reports call it. */
+  default String name() {
+    return getClass().getSimpleName();
+  }
+
+  /** This stage and then another, with no exchange between them. */
+  default Stage then(Stage next) {
+    return new Both(this, next);
+  }
+
+  /** Two stages in one task. Both read the same messages, and add to the same. */
+  record Both(Stage first, Stage second) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      first.run(shard, mail, tally);
+      second.run(shard, mail, tally);
+    }
+
+    @Override
+    public String name() {
+      return first.name() + "+" + second.name();
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package coref.inference.entities;
+
+import coref.inference.schema.Ids;
+import coref.inference.schema.Members;
+import coref.inference.schema.Members.Page;
+import coref.inference.subentities.Part;
+import coref.inference.subentities.Whole;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.ChunkReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An entity as it is stored at its home, and as it travels. Most readers want only its sum, so its
+ * parts are unpacked when asked for.
+ *
+ * <pre>
+ * members    {@link Members}
+ * stamp      the epoch that wrote the row, and whether the id had been published
+ * transfers  if the stamp says so: how many, and each {@link Transfer}
+ * sum        the summary of all the parts; left out if they are few and none is sealed
+ * mentions   for each listed handle: whether it is fresh, and its summary
+ * sealed     for each sub-entity: its number of pages, its fresh count, its keys and its summary
+ * </pre>
+ *
+ * <p>If there is a sum, the parts' summaries refer to its values and do not repeat them. The
+ * largest sub-entity's summary is left out, being the sum less the others, so a giant is not stored
+ * twice. Whatever an earlier epoch wrote has been published since: nothing has to be rewritten to
+ * stop being fresh.
+ */
+public final class StoredEntity {
+  /** Fewer mentions than this are quickly added up. */
+  private static final int SUMMED_FROM = 3;
+
+  private static final int PUBLISHED = 1;
+  private static final int HAS_TRANSFERS = 2;
+  private static final int FLAGS = 2;
+
+  private static final byte[] LEFT_OUT = new byte[0];
+
+  private final long id;
+  private final Model model;
+  private final Members members;
+  private final long stamp;
+  private final boolean current;
+  private final boolean published;
+  private final List<Transfer> transfers = new ArrayList<>(0);
+  private final byte[] sum;
+  private final ByteReader rest;
+  private Summary summary;
+  private List<Part> parts;
+
+  /** The packed summaries of all the parts but the one that was left out. */
+  private final List<byte[]> others = new ArrayList<>(0);
+
+  public StoredEntity(long id, byte[] row, Model model, long epoch) {
+    this.id = id;
+    this.model = model;
+    rest = new ByteReader(row);
+    members = Members.readFrom(rest);
+    stamp = rest.varint();
+    current = stamp >> FLAGS == epoch;
+    published = !current || (stamp & PUBLISHED) != 0;
+    for (int left = (stamp & HAS_TRANSFERS) == 0 ? 0 : rest.count(); left > 0; left--) {
+      transfers.add(Transfer.readFrom(rest));
+    }
+    sum = rest.bytes();
+  }
+
+  /** A published id with no mentions yet. */
+  public static StoredEntity empty(long id, Model model) {
+    return new StoredEntity(id, row(List.of(), null, true, 0), model, 0);
+  }
+
+  public static byte[] row(List<Part> parts, Summary sum, boolean published, long epoch) {
+    return row(parts, sum, List.of(), published, epoch);
+  }
+
+  public static byte[] row(
+      List<Part> parts, Summary sum, List<Transfer> transfers, boolean published, long epoch) {
+    List<Part> mentions = new ArrayList<>(parts.size());
+    List<Part> sealed = new ArrayList<>(0);
+    List<Page> pages = new ArrayList<>(0);
+    for (Part part : parts) {
+      (part.isSealed() ? sealed : mentions).add(part);
+      pages.addAll(part.pages());
+    }
+    long[] handles = new long[mentions.size()];
+    Arrays.setAll(handles, i -> mentions.get(i).handle());
+    ByteWriter out = new ByteWriter();
+    new Members(handles, pages).writeTo(out);
+    out.varint(
+        epoch << FLAGS | (published ? PUBLISHED : 0) | (transfers.isEmpty() ? 0 : HAS_TRANSFERS));
+    if (!transfers.isEmpty()) {
+      out.varint(transfers.size());
+      transfers.forEach(one -> one.writeTo(out));
+    }
+    boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
+    out.bytes(summed ? Part.pack(sum) : LEFT_OUT);
+    ByteWriter packed = new ByteWriter();
+    for (Part part : mentions) {
+      out.varint(part.fresh());
+      if (summed) {
+        sum.writePart(part.summary(), packed.clear());
+        out.bytes(packed);
+      } else {
+        out.bytes(part.packed());
+      }
+    }
+    Part largest = sealed.stream().max(Comparator.comparingLong(Part::size)).orElse(null);
+    for (Part part : sealed) {
+      out.varint(part.pages().size()).varint(part.fresh()).keys(part.keys());
+      packed.clear();
+      if (part != largest) {
+        sum.writePart(part.summary(), packed);
+      }
+      out.bytes(packed);
+    }
+    return out.toBytes();
+  }
+
+  /** As little of the row as {@link #summary} needs. */
+  public static byte[] head(byte[] row) {
+    return head(new ChunkReader(row), Integer.MAX_VALUE);
+  }
+
+  /** The same from a row that is streamed; empty if the sum has more than {@code maxBytes}. */
+  public static byte[] head(ChunkReader row, int maxBytes) {
+    long[] handles = Members.readHandles(row);
+    Members.forEachPage(row, page -> {});
+    long stamp = row.varint();
+    for (long left = (stamp & HAS_TRANSFERS) == 0 ? 0 : row.varint(); left > 0; left--) {
+      var unused = Transfer.readFrom(row);
+    }
+    long sumBytes = row.varint();
+    if (sumBytes > maxBytes) {
+      return new byte[0];
+    }
+    ByteWriter out = new ByteWriter();
+    new Members(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
+    row.copy((int) sumBytes, out.varint(stamp & ~HAS_TRANSFERS).varint(sumBytes));
+    if (sumBytes == 0) {
+      row.copyRest(out); // Fewer than SUMMED_FROM mentions.
+    }
+    return out.toBytes();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Whether a snapshot has shown this id. */
+  public boolean published() {
+    return published;
+  }
+
+  /** Its mentions that the last snapshot had in other entities. */
+  public List<Transfer> transfers() {
+    return current ? transfers : List.of();
+  }
+
+  public long size() {
+    return members.size();
+  }
+
+  /** The summary of all its mentions, for reading only. */
+  public Summary summary() {
+    if (summary == null) {
+      summary = sum.length == 0 ? whole().summary() : unpack(sum);
+    }
+    return summary;
+  }
+
+  /** The summary of all its mentions, which the caller may change. */
+  public Summary ownSum() {
+    Summary own = model.empty();
+    own.add(summary());
+    return own;
+  }
+
+  /** Its parts, with a sum of the caller's own. */
+  public Whole whole() {
+    return sum.length == 0 ? Whole.of(parts(), model) : new Whole(parts(), ownSum(), false);
+  }
+
+  public List<Part> parts() {
+    if (parts == null) {
+      parts = new ArrayList<>(members.handles().length);
+      for (long handle : members.handles()) {
+        parts.add(readPart(handle, List.of()));
+      }
+      for (int page = 0; rest.hasMore(); ) {
+        List<Page> pages = members.pages().subList(page, page + rest.count());
+        page += pages.size();
+        parts.add(readPart(Ids.NONE, pages));
+      }
+    }
+    return parts;
+  }
+
+  private Part readPart(long handle, List<Page> pages) {
+    long fresh = rest.varint() * (current ? 1 : 0);
+    long[] keys = handle == Ids.NONE ? rest.keys() : null;
+    byte[] packed = rest.bytes();
+    if (packed.length == 0) {
+      return new Part(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
+    }
+    if (sum.length == 0) {
+      return new Part(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
+    }
+    others.add(packed);
+    return new Part(id, handle, pages, fresh, keys, null, () -> unpackPart(packed));
+  }
+
+  private Summary sumLessTheOthers() {
+    Summary largest = ownSum();
+    others.forEach(packed -> largest.remove(unpackPart(packed)));
+    return largest;
+  }
+
+  private Summary unpackPart(byte[] packed) {
+    return summary().readPart(new ByteReader(packed));
+  }
+
+  private Summary unpack(byte[] packed) {
+    return model.read(new ByteReader(packed));
+  }
+}

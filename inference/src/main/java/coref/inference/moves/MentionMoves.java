@@ -1,0 +1,102 @@
+package coref.inference.moves;
+
+import coref.inference.moves.OwnedEntities.Entity;
+import coref.model.Summary;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Moves one part to a candidate entity, or out on its own.
+ *
+ * <p>Every place but the present one is proposed in proportion to its probability: Liu's
+ * Metropolised Gibbs step (Biometrika, 1996). At zero temperature that is the best place.
+ */
+public record MentionMoves(
+    OwnedEntities entities, Destinations destinations, SplittableRandom random, Effort effort) {
+
+  /** At a temperature of 1, a place that loses this much is never proposed. */
+  private static final long HOPELESS = 7L * FixedPoint.NAT;
+
+  public boolean propose(int part, double temperature, Move move) {
+    IntList moving = IntList.of(part);
+    Entity home = entities.entityOf(part);
+    List<Entity> places = destinations.of(part, moving);
+    int alone = places.size();
+    int present = home.parts.size() == 1 ? alone : places.indexOf(home);
+    if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
+      return false; // Nowhere to go, or no way back.
+    }
+    Summary summary = present == alone ? home.summary : entities.summaryOf(part);
+    long held = 0;
+    if (present != alone) {
+      held = home.summary.hold(summary);
+      effort.score(summary.size());
+    }
+    long[] gains = new long[alone + 1];
+    long floor = temperature == 0 ? Math.max(0, held) : (long) (-HOPELESS * temperature);
+    for (int place = 0; place < alone; place++) {
+      gains[place] = place == present ? held : gainAbove(floor, places.get(place), summary);
+      floor = temperature == 0 ? Math.max(floor, gains[place]) : floor;
+    }
+    int chosen = temperature == 0 ? best(gains, present) : draw(gains, present, temperature);
+    if (chosen != alone && gains[chosen] < floor) {
+      return false;
+    }
+    double ratio =
+        temperature == 0
+            ? 0
+            : logChance(gains, chosen, present, temperature)
+                - logChance(gains, present, chosen, temperature);
+    Entity target = chosen == alone ? null : places.get(chosen);
+    move.set(Move.Kind.MENTION, moving, target, gains[chosen] - held, ratio);
+    return true;
+  }
+
+  private long gainAbove(long floor, Entity place, Summary summary) {
+    effort.score(Math.min(summary.size(), place.summary.size()));
+    return place.summary.gainAbove(summary, floor);
+  }
+
+  private static int best(long[] gains, int present) {
+    int best = -1;
+    for (int place = 0; place < gains.length; place++) {
+      if (place != present && (best < 0 || gains[place] > gains[best])) {
+        best = place;
+      }
+    }
+    return best;
+  }
+
+  private int draw(long[] gains, int present, double temperature) {
+    int best = best(gains, present);
+    double left = random.nextDouble() * weightOfOthers(gains, present, gains[best], temperature);
+    for (int place = 0; place < gains.length; place++) {
+      left -= place == present ? 0 : weight(gains[place] - gains[best], temperature);
+      if (left < 0) {
+        return place;
+      }
+    }
+    return best;
+  }
+
+  /** The log of the chance that {@link #draw} goes from one place to the other. */
+  private static double logChance(long[] gains, int from, int to, double temperature) {
+    long top = gains[best(gains, from)];
+    return Acceptance.logOdds(gains[to] - top, temperature)
+        - StrictMath.log(weightOfOthers(gains, from, top, temperature));
+  }
+
+  private static double weightOfOthers(long[] gains, int except, long top, double temperature) {
+    double sum = 0;
+    for (int place = 0; place < gains.length; place++) {
+      sum += place == except ? 0 : weight(gains[place] - top, temperature);
+    }
+    return sum;
+  }
+
+  private static double weight(long gain, double temperature) {
+    return StrictMath.exp(Acceptance.logOdds(gain, temperature));
+  }
+}

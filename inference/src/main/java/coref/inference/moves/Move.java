@@ -1,0 +1,40 @@
+package coref.inference.moves;
+
+import coref.inference.moves.OwnedEntities.Entity;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * A proposal: some parts of one entity go to another entity, or to a new one. One object serves for
+ * all the proposals of a search.
+ */
+public final class Move {
+  /** Which proposer made it. */
+  public enum Kind {
+    MENTION,
+    SUB_ENTITY,
+    MERGE,
+    SPLIT
+  }
+
+  public final IntArrayList parts = new IntArrayList();
+  public Kind kind;
+
+  /** Null for a new entity. */
+  public Entity target;
+
+  /** The exact change in the score. */
+  public long delta;
+
+  /** ln q(back) - ln q(forth). It has no meaning at zero temperature. */
+  public double logProposalRatio;
+
+  public void set(Kind kind, IntList parts, Entity target, long delta, double logProposalRatio) {
+    this.kind = kind;
+    this.parts.clear();
+    this.parts.addAll(parts);
+    this.target = target;
+    this.delta = delta;
+    this.logProposalRatio = logProposalRatio;
+  }
+}

@@ -1,0 +1,23 @@
+package coref.inference.schema;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+
+/**
+ * A mention's entity, and the page that lists it, or {@link Ids#NONE} if the entity itself does.
+ */
+public record Assignment(long entity, long page) {
+  public byte[] toRow() {
+    ByteWriter out = new ByteWriter(24).varint(Ids.flip(entity));
+    return (page == Ids.NONE ? out : out.fixed64(page)).toBytes();
+  }
+
+  /** Null for no row. */
+  public static Assignment fromRow(byte[] row) {
+    if (row == null) {
+      return null;
+    }
+    ByteReader in = new ByteReader(row);
+    return new Assignment(Ids.flip(in.varint()), in.hasMore() ? in.fixed64() : Ids.NONE);
+  }
+}

@@ -1,0 +1,46 @@
+package coref.inference.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import coref.inference.dataflow.Tally;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * A part of the list of what a salvage could not save: lines of TSV, compressed by gzip. Parts are
+ * joined by writing one after the other. docs/operations.md describes the lines.
+ */
+public final class LossList {
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private OutputStream gzip;
+
+  public void add(Object... fields) {
+    try {
+      gzip = gzip == null ? new GZIPOutputStream(bytes) : gzip;
+      gzip.write(
+          Arrays.stream(fields)
+              .map(String::valueOf)
+              .collect(joining("\t", "", "\n"))
+              .getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Ends the part, and leaves it as a note. That grows with what was lost, not with the corpus. */
+  public void addTo(Tally tally) {
+    try {
+      if (gzip != null) {
+        gzip.close();
+        tally.note(bytes.toByteArray());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

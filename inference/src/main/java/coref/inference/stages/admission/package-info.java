@@ -1,0 +1,5 @@
+/**
+ * The first phase of an epoch, which stores the new mentions. {@link Read} sends each to the shard
+ * of its id, and {@link Admit} drops repeats and settles revisions and conflicts.
+ */
+package coref.inference.stages.admission;

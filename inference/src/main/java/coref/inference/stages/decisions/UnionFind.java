@@ -1,0 +1,26 @@
+package coref.inference.stages.decisions;
+
+import java.util.stream.IntStream;
+
+/** Disjoint sets of the numbers below a size. */
+final class UnionFind {
+  private final int[] parents;
+
+  UnionFind(int size) {
+    parents = IntStream.range(0, size).toArray();
+  }
+
+  /** The member that stands for the set. */
+  int root(int member) {
+    while (parents[member] != member) {
+      parents[member] = parents[parents[member]];
+      member = parents[member];
+    }
+    return member;
+  }
+
+  /** The second one's root stands for both. */
+  void join(int member, int other) {
+    parents[root(member)] = root(other);
+  }
+}

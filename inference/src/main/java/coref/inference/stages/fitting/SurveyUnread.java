@@ -1,0 +1,97 @@
+package coref.inference.stages.fitting;
+
+import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.Channels;
+import coref.inference.schema.Lookup;
+import coref.inference.stages.admission.Source;
+import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.Sources;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.fitting.WordCounts;
+import coref.model.fitting.WordCounts.Counter;
+import coref.model.mentions.Mention;
+import java.util.List;
+
+/**
+ * Adds the mentions that later passes will take to the {@link Survey} of the stored ones, so that a
+ * bulk load's model is fitted to all of it. It counts the words of both in the same read.
+ *
+ * <p>A shard's sample has room only for a random share of each clan, and a share of the log may
+ * hold whole clans. So the few mentions whose clans may be drawn go to the shards of their ids.
+ *
+ * @param sources as {@link Sources#writeTo} writes them
+ * @param clanLimits by source, those of the stored mentions' samples
+ */
+record SurveyUnread(Source unread, byte[] sources, long[] clanLimits) implements Stage {
+  /** Runs both stages, and returns the counts of the words. */
+  static WordCounts addTo(SampleBySource sample, Source unread, Workers workers) {
+    ByteWriter sources = new ByteWriter();
+    sample.sources().writeTo(sources);
+    long[] limits = sample.samples().stream().mapToLong(Sample::clanLimit).toArray();
+    Stage read = new SurveyUnread(unread, sources.toBytes(), limits);
+    Stage collect = new SurveyClans(sources.toBytes()).then(new CountWords.SumWords());
+    WordCounts words = new WordCounts();
+    for (Stage stage : List.of(read, collect)) {
+      // Each shard leaves its sample, and then its words.
+      List<byte[]> notes = workers.run(stage).notes();
+      for (int i = 0; i < notes.size(); i += 2) {
+        sample.merge(notes.get(i));
+        words.merge(notes.get(i + 1));
+      }
+    }
+    return words;
+  }
+
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    SampleBySource sample = emptySample(sources, shard);
+    Counter words = CountWords.ofStored(shard);
+    ByteWriter body = new ByteWriter();
+    unread.read(
+        shard.index(),
+        shard.sharding().shards(),
+        mention -> {
+          if (!take(mention, sample, words)) {
+            mention.writeTo(body.clear());
+            mail.post(Channels.MENTIONS, Lookup.keyOf(mention.id())).bytes(body);
+          }
+        });
+    tally.note(sample.toBytes());
+    CountWords.send(words, mail, tally);
+  }
+
+  /** Returns false if the mention is left to another shard's sample. */
+  private boolean take(Mention mention, SampleBySource sample, Counter words) {
+    try {
+      words.offer(mention);
+      int source = sample.sources().of(mention);
+      if (Sample.isBelow(clanLimits[source], mention)) {
+        return false;
+      }
+      sample.samples().get(source).offer(mention);
+      return true;
+    } catch (RuntimeException unreadable) {
+      // It is to fail in its own pass, which can find and quarantine it.
+      return true;
+    }
+  }
+
+  private static SampleBySource emptySample(byte[] sources, Shard shard) {
+    return new SampleBySource(Sources.read(new ByteReader(sources)), shard.sharding().shards());
+  }
+
+  private record SurveyClans(byte[] sources) implements Stage {
+    @Override
+    public void run(Shard shard, Mail mail, Tally tally) {
+      SampleBySource sample = emptySample(sources, shard);
+      mail.each(Channels.MENTIONS, (key, in) -> sample.offer(in.bytes()));
+      tally.note(sample.toBytes());
+    }
+  }
+}

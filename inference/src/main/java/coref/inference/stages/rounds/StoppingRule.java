@@ -1,0 +1,36 @@
+package coref.inference.stages.rounds;
+
+import coref.inference.context.Counts;
+import coref.inference.dataflow.Tally;
+import java.util.List;
+
+/**
+ * When another round is worth its five exchanges. A round makes about a tenth of the gain of the
+ * one before. What the last round leaves undone is taken up by the next epoch.
+ *
+ * @param minRounds after the first sampling
+ * @param gainShare another round follows one that made more than this share of the epoch's gain
+ * @param maxWaiting or that left large entities with more than so many mentions waiting. Two halves
+ *     of a very large entity gain no more by merging than two mentions do, and matter far more
+ */
+public record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
+  /** For a first load, a batch job or a review, which no other epoch may follow. */
+  public static final StoppingRule THOROUGH = new StoppingRule(3, 0.002, 0);
+
+  /** For the few entities that decisions have changed. */
+  static final StoppingRule ONE_ROUND = new StoppingRule(1, Double.POSITIVE_INFINITY, 0);
+
+  /** For so many mentions that have been attached first, or that are a pass by name. */
+  public static StoppingRule afterAttaching(long mentions) {
+    return new StoppingRule(1, 0.1, mentions / 100);
+  }
+
+  /** Given the tally of the first sampling, and of each round since. */
+  boolean goesOn(List<Tally> rounds) {
+    Tally last = rounds.get(rounds.size() - 1);
+    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
+    return rounds.size() <= minRounds
+        || last.get(Counts.LARGE_WAITING) > maxWaiting
+        || last.get(Counts.GAIN) > gainShare * gained;
+  }
+}

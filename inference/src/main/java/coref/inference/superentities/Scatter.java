@@ -1,0 +1,29 @@
+package coref.inference.superentities;
+
+import coref.inference.context.Context;
+import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.inference.updates.Outcomes;
+
+/** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
+public record Scatter(Context context) implements Stage {
+  @Override
+  public void run(Shard shard, Mail mail, Tally tally) {
+    Outcomes.apply(context, shard, mail);
+    shard.scan(
+        context.tables().entities(),
+        (entity, row) -> {
+          long owner = randomOwner(entity, context, shard.sharding());
+          new Visit(entity, row, new long[0], 0, new long[0]).travel(owner, shard, mail, tally);
+          return true;
+        });
+  }
+
+  /** One key for each worker, so that it samples all that it gets together. */
+  public static long randomOwner(long key, Context context, Sharding sharding) {
+    return sharding.firstKey(Math.floorMod(context.seed(key), sharding.shards()));
+  }
+}

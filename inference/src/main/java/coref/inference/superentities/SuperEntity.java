@@ -1,0 +1,28 @@
+package coref.inference.superentities;
+
+import coref.inference.entities.StoredEntity;
+import coref.inference.subentities.Whole;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Entities that are sampled together.
+ *
+ * @param host a key of this shard; new ids are made beside it
+ * @param before the stored entities that it consists of
+ * @param start their parts and any new ones, as the search finds them
+ * @param rewrite whether the parts differ from the stored ones even if none moves
+ * @param probes keys by which to look for candidates, however many hold them
+ */
+public record SuperEntity(
+    long host,
+    List<StoredEntity> before,
+    List<Whole> start,
+    boolean rewrite,
+    LongPredicate probes) {
+
+  public static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
+    List<Whole> start = entities.stream().map(StoredEntity::whole).toList();
+    return new SuperEntity(host, entities, start, false, probes);
+  }
+}

@@ -1,0 +1,128 @@
+package coref.inference;
+
+import static coref.inference.People.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.batch.Resolver;
+import coref.inference.context.Settings;
+import coref.inference.schema.Resolution.Phase;
+import coref.inference.stages.admission.Source;
+import coref.inference.stages.fitting.Fitting;
+import coref.model.Model;
+import coref.model.Sample;
+import coref.model.SampleBySource;
+import coref.model.Sources;
+import coref.model.mentions.Mention;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Values that turn common after the fit. */
+final class CommonValuesTest {
+  private final long seed = People.seed();
+  private final People people = new People(seed);
+  private final SplittableRandom random = new SplittableRandom(seed);
+  private final Map<String, Mention> corpus = new HashMap<>();
+  private final Resolver resolver =
+      new Resolver(3, 2, Settings.STANDARD.withSliceMentions(1000), null);
+
+  private void settleOnABase() {
+    resolver.resolve(send(people.mentions("base", 10_500, 4000)));
+  }
+
+  @AfterEach
+  void close() {
+    resolver.close();
+  }
+
+  @Test
+  void placeholdersThatTrickleInStopCountingAndWhatTheyFusedComesApart() {
+    settleOnABase();
+    List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));
+    List<Mention> named = some(200, i -> withPlaceholderName("p" + i));
+    resolver.resolve(send(numbered.subList(0, 15)));
+    assertThat(entitiesOf(numbered.subList(0, 15))).as("before it is common").isLessThan(15);
+
+    for (int from = 0; from < 200; from += 25) {
+      List<Mention> sent = new ArrayList<>(numbered.subList(from, from + 25));
+      sent.addAll(named.subList(from, from + 25));
+      resolver.advance(send(sent), false);
+    }
+    assertThat(resolver.model().commonValues().size()).isEqualTo(2);
+    assertThat(entitiesOf(numbered)).isGreaterThan(190);
+    assertThat(entitiesOf(named)).isGreaterThan(190);
+    assertThat(Model.fromBytes(resolver.model().toBytes()).commonValues().size()).isEqualTo(2);
+  }
+
+  @Test
+  void aFitFindsThePlaceholderIdentifiersInItsSample() {
+    Sample sample = new Sample(1);
+    some(300, i -> withPlaceholderNumber("n" + i)).forEach(sample::offer);
+    Model model = Fitting.fit(new SampleBySource(Sources.ONE, List.of(sample)));
+    assertThat(model.commonValues().size()).isOne();
+  }
+
+  @Test
+  void aGiantKeepsItsOwnNameAndIdentifier() {
+    settleOnABase();
+    resolver.resolve(send(some(3000, i -> people.mention("g" + i, 77_777, 0))));
+    assertThat(resolver.model().commonValues().size()).isZero();
+  }
+
+  @Test
+  void aPlaceholderThatComesWhileTheCorpusIsRescoredIsKnownToTheNewModel() {
+    settleOnABase();
+    resolver.advance(source(List.of()), true);
+    assertThat(resolver.resolution().refit().phase()).isEqualTo(Phase.RESCORING);
+    List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));
+    resolver.advance(send(numbered), false);
+    while (!resolver.resolution().settled()) {
+      assertThat(entitiesOf(numbered)).isGreaterThan(190);
+      resolver.advance();
+    }
+    assertThat(resolver.resolution().generation()).isOne();
+    assertThat(entitiesOf(numbered)).isGreaterThan(190);
+  }
+
+  /** It would pass for one woman who has changed her name. */
+  private Mention withPlaceholderNumber(String id) {
+    String family = word();
+    return person(id, "Maria " + family, Map.of("identifier", "QX7741203"));
+  }
+
+  private Mention withPlaceholderName(String id) {
+    LocalDate born = LocalDate.of(1940, 1, 1).plusDays(random.nextInt(20_000));
+    return person(id, "Nomen Nescio", Map.of("birth_date", born.toString(), "city", word()));
+  }
+
+  private String word() {
+    StringBuilder word = new StringBuilder();
+    random.ints(9, 'a', 'z' + 1).forEach(word::appendCodePoint);
+    return word.toString();
+  }
+
+  private long entitiesOf(List<Mention> mentions) {
+    Map<String, Long> entityOf = Audit.of(resolver, corpus);
+    return mentions.stream().map(mention -> entityOf.get(mention.id())).distinct().count();
+  }
+
+  private static Mention person(String id, String name, Map<String, String> attrs) {
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  private static List<Mention> some(int count, IntFunction<Mention> maker) {
+    return IntStream.range(0, count).mapToObj(maker).toList();
+  }
+
+  private Source send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return source(mentions);
+  }
+}

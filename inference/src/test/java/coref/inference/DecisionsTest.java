@@ -1,0 +1,391 @@
+package coref.inference;
+
+import static coref.inference.People.MODEL;
+import static coref.model.Decision.Kind.DIFFERENT;
+import static coref.model.Decision.Kind.SAME;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.batch.Resolver;
+import coref.inference.context.OverflowException;
+import coref.inference.context.Settings;
+import coref.inference.context.Settings.Placement;
+import coref.inference.sampler.Tactics;
+import coref.inference.schema.Ids;
+import coref.inference.schema.Lookup;
+import coref.inference.schema.Resolution;
+import coref.inference.schema.Resolution.Phase;
+import coref.inference.stages.admission.Source;
+import coref.inference.stages.decisions.Docket;
+import coref.inference.stages.decisions.Ruling;
+import coref.inference.stages.decisions.Verdict;
+import coref.inference.stages.decisions.Verdict.Status;
+import coref.model.Decision;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class DecisionsTest {
+  private static final Map<String, String> MARIA =
+      Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+
+  private final long seed = People.seed();
+  private final People people = new People(seed);
+  private final Random random = new Random(seed);
+  private final Map<String, Mention> corpus = new HashMap<>();
+  private final Set<Decision> standing = new LinkedHashSet<>();
+  private final List<Mention> mentions = new ArrayList<>();
+  private final List<Ruling> rulings = new ArrayList<>();
+  private Resolver resolver = new Resolver(4, 2, Settings.STANDARD, MODEL);
+  private Map<String, Long> entityOf;
+  private long tickets;
+
+  @AfterEach
+  void close() {
+    resolver.close();
+  }
+
+  @Test
+  void everyEpochObeysARandomHistoryExactlyThroughRevisionsAndASlicedRefit() {
+    resolver.close();
+    // Two rounds an epoch leave work to carry over, and small slices make a refit last.
+    Settings settings = new Settings(seed, Tactics.STANDARD, Placement.EDGES, 2, 700, 0);
+    resolver = new Resolver(5, 2, settings, null);
+    mentions.addAll(people.mentions("m", 10_500, 2500));
+    Set<Long> ids = new HashSet<>(epoch(false).values());
+    Set<Phase> phases = new HashSet<>();
+    for (int day = 0; day < 10; day++) {
+      for (int i = 0; i < 40; i++) {
+        ruleAtRandom();
+      }
+      for (int i = 0; i < 10; i++) {
+        reviseAtRandom();
+      }
+      if (day != 2) { // The pause lets the fit end.
+        mentions.addAll(people.mentions("day" + day + "-", 100, 2500));
+      }
+      Collections.shuffle(rulings, random);
+      ids.addAll(epoch(day == 1).values());
+      ids.forEach(id -> Audit.follow(id, resolver));
+      Resolution.Refit refit = resolver.resolution().refit();
+      phases.add(refit == null ? null : refit.phase());
+    }
+    assertThat(phases).contains(Phase.RESCORING, Phase.REVIEWING);
+  }
+
+  /** The ruling was still in the log when a salvage gave up its mentions. */
+  @Test
+  void aRulingOnAMentionThatWasLostIsRevoked() {
+    add("g", 3, "Maria Okafor", MARIA);
+    epoch(false);
+    List<Decision> orphans =
+        List.of(make(SAME, "g0", "lost"), make(DIFFERENT, "g1", "lost"), make(SAME, "lost", "too"));
+    standing.clear();
+    epoch(false);
+    assertThat(orphans).allMatch(decision -> verdictOn(decision).status() == Status.REVOKED);
+  }
+
+  @Test
+  void aNewMentionThatIsRuledOutOfAnOldEntityDoesNotTakeItsId() {
+    List<Mention> old =
+        IntStream.range(0, 20).mapToObj(i -> new People(i).mention("old" + i, i, 0)).toList();
+    mentions.addAll(old);
+    Map<String, Long> before = epoch(false);
+
+    for (Mention mention : old) {
+      add("new-" + mention.id(), 1, mention.name(), mention.attrs());
+      make(DIFFERENT, mention.id(), "new-" + mention.id() + 0);
+    }
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+  }
+
+  @Test
+  void anEntityOfTwoPeopleIsTheOneSuspect() {
+    add("g", 21, "Maria Okafor", MARIA);
+    add("w", 20, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
+    add("h", 300, "Tomas Lindqvist", Map.of("identifier", "58203716"));
+    epoch(false);
+    assertThat(resolver.suspects(20)).isEmpty();
+
+    // A chain of decisions forces the two people together.
+    for (int i = 0; i < 20; i++) {
+      make(SAME, "g" + i, "w" + i);
+      make(SAME, "w" + i, "g" + (i + 1));
+    }
+    epoch(false);
+    assertThat(resolver.suspects(20))
+        .singleElement()
+        .satisfies(
+            suspect -> {
+              assertThat(suspect.entity()).isEqualTo(entityOf.get("g0"));
+              assertThat(suspect.names()).containsExactly("Maria Okafor", "Wei Dorsen");
+            });
+  }
+
+  @Test
+  void aSealedMentionLeavesItsGiantForAStrangerAndComesBackWhenThatIsRevoked() {
+    add("g", 300, "Maria Okafor", MARIA);
+    add("s", 1, "Wei Dorsen", Map.of());
+    long giant = epoch(false).get("g0");
+    long key = Lookup.keyOf("g7");
+    assertThat(resolver.at(key).assignment(key).page()).isNotEqualTo(Ids.NONE);
+    long score = resolver.resolution().score();
+
+    List<Decision> both = List.of(make(SAME, "g7", "s0"), make(DIFFERENT, "g7", "g8"));
+    epoch(false);
+    assertThat(entityOf.get("g7")).isEqualTo(entityOf.get("s0")).isNotEqualTo(giant);
+    assertThat(entityOf.values()).filteredOn(entity -> entity == giant).hasSize(299);
+
+    both.forEach(this::revoke);
+    epoch(false);
+    assertThat(entityOf.get("g7")).isEqualTo(giant).isNotEqualTo(entityOf.get("s0"));
+    assertThat(resolver.resolution().score()).isEqualTo(score);
+  }
+
+  @Test
+  void entitiesTooLargeToSampleLoseOnlyMentionsThatTheDecisionsName() {
+    resolver.limitTaskBytes(16 << 10);
+    add("a", 10, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "17 polwick Road"));
+    add("b", 9, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "80 dorsen Road"));
+    add("w", 19, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
+    add("s", 1, "Tomas Lindqvist", Map.of());
+    Map<String, Long> before = new HashMap<>(epoch(false));
+    assertThat(new HashSet<>(before.values())).hasSize(3);
+
+    make(SAME, "w2", "w3");
+    make(SAME, "a4", "w4");
+    before.keySet().removeAll(List.of("a4", "w4"));
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+
+    make(DIFFERENT, "a1", "b1");
+    make(SAME, "w5", "s0");
+    before.keySet().removeAll(List.of("a1", "b1", "w5", "s0"));
+    assertThat(epoch(false)).containsAllEntriesOf(before);
+    assertThat(List.of(entityOf.get("a1"), entityOf.get("b1"))).contains(before.get("a0"));
+  }
+
+  @Test
+  void twoMentionsThatAreDifferentEachTakeTheirOwnKin() {
+    add("a", 6, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "17 polwick Road"));
+    add("b", 5, "Maria Okafor", Map.of("birth_date", "1961-03-14", "address", "80 dorsen Road"));
+    assertThat(new HashSet<>(epoch(false).values())).hasSize(1);
+    long entity = entityOf.get("a0");
+
+    make(DIFFERENT, "a1", "b1");
+    epoch(false).forEach((id, found) -> assertThat(found == entity).isEqualTo(id.startsWith("a")));
+    assertThat(resolver.resolution().entities()).isEqualTo(2);
+  }
+
+  @Test
+  void anEntityThatIsMergedAwayAndPartsAgainInOneEpochKeepsItsId() {
+    add("a", 6, "Maria Okafor", MARIA);
+    add("s", 1, "Wei Dorsen", Map.of());
+    long alone = epoch(false).get("s0");
+
+    // The search merges it for its revision, and the decision then takes it out again.
+    mentions.add(
+        new Mention("s0", null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of()));
+    IntStream.range(0, 6).forEach(i -> make(DIFFERENT, "s0", "a" + i));
+    assertThat(epoch(false).get("s0")).isEqualTo(alone);
+    assertThat(resolver.at(alone).successor(alone)).isEqualTo(Ids.NONE);
+  }
+
+  /** Decisions and revisions take entities apart, and later rounds put many together again. */
+  @Test
+  void anEntityThatEndsAnEpochWithTheSameMentionsKeepsItsId() {
+    mentions.addAll(people.mentions("m", 300, 40));
+    Map<Set<String>, Long> before = idsByMembers(epoch(false));
+    for (int epoch = 0; epoch < Integer.getInteger("epochs", 100); epoch++) {
+      while (standing.size() > 30) {
+        revoke(standing.iterator().next());
+      }
+      IntStream.range(0, 20).forEach(i -> ruleAtRandom());
+      IntStream.range(0, 6).forEach(i -> reviseAtRandom());
+      mentions.addAll(people.mentions("n" + epoch + "-", epoch < 20 ? 5 : 0, 40));
+      Map<Set<String>, Long> after = idsByMembers(epoch(false));
+      before.keySet().retainAll(after.keySet());
+      assertThat(after).containsAllEntriesOf(before);
+      before = after;
+    }
+  }
+
+  private static Map<Set<String>, Long> idsByMembers(Map<String, Long> entityOf) {
+    Map<Long, Set<String>> members = new HashMap<>();
+    entityOf.forEach((id, entity) -> members.computeIfAbsent(entity, e -> new HashSet<>()).add(id));
+    Map<Set<String>, Long> ids = new HashMap<>();
+    members.forEach((entity, all) -> ids.put(all, entity));
+    return ids;
+  }
+
+  @Test
+  void aChainThatADifferentCutsIsReportedWholeUntilEitherIsRevoked() {
+    add("m", 4, "Maria Okafor", MARIA);
+    epoch(false);
+    List<Decision> chain =
+        List.of(make(SAME, "m0", "m1"), make(SAME, "m2", "m3"), make(SAME, "m1", "m2"));
+    epoch(false);
+    Decision fence = make(DIFFERENT, "m3", "m0");
+    epoch(false);
+    assertThat(verdictOn(fence).contradicts()).containsExactlyInAnyOrderElementsOf(chain);
+    assertThat(chain).map(link -> verdictOn(link).contradicts()).containsOnly(List.of(fence));
+    assertThat(chain).map(link -> verdictOn(link).inForce()).containsExactly(true, true, false);
+
+    revoke(chain.get(0));
+    epoch(false);
+    assertThat(resolver.resolution().contradicted()).isZero();
+  }
+
+  @Test
+  void aChainTooLongForOneWorkerIsCutWithAReasonAndSeveralAtOnceAskForPasses() {
+    add("m", 30_010, "Maria Okafor", MARIA);
+    advance(false);
+    for (int i = 0; i < 10_001; i++) {
+      make(SAME, "m" + i, "m" + (i + 1));
+    }
+    assertThat(advance(false).decisions()).isEqualTo(10_000);
+    Verdict refused = verdictOn(new Decision(SAME, "m10000", "m10001"));
+    assertThat(refused.status()).isEqualTo(Status.REVOKED);
+    assertThat(refused.revoked().note()).contains("10000 decisions");
+
+    for (int i = 10_000; i < 30_008; i += 2) {
+      make(DIFFERENT, "m" + i, "m" + (i + 1));
+    }
+    assertThatThrownBy(() -> advance(false)).isInstanceOf(OverflowException.class);
+  }
+
+  @Test
+  void anEpochWithoutNewsOfDecisionsRunsNoStageForThem() {
+    add("m", 3, "Maria Okafor", MARIA);
+    epoch(false);
+    make(SAME, "m0", "m1");
+    epoch(false);
+    List<String> stages = new ArrayList<>();
+    resolver.observe(stage -> stages.add(stage.name()));
+    add("n", 3, "Maria Okafor", MARIA);
+    epoch(false);
+    assertThat(stages).isNotEmpty().noneMatch(name -> name.contains("Submit"));
+  }
+
+  /** Among few mentions, so that decisions meet: in one entity, in chains, and in contradiction. */
+  private void ruleAtRandom() {
+    int one = random.nextInt(120);
+    int other = (one + 1 + random.nextInt(random.nextBoolean() ? 4 : 119)) % 120;
+    if (random.nextInt(4) == 0 && !standing.isEmpty()) {
+      Decision old = new ArrayList<>(standing).get(random.nextInt(standing.size()));
+      revoke(old);
+      if (random.nextInt(4) == 0) {
+        make(old.kind(), old.second(), old.first());
+      }
+    } else {
+      make(random.nextInt(5) < 3 ? SAME : DIFFERENT, "m" + one, "m" + other);
+    }
+  }
+
+  private void reviseAtRandom() {
+    Mention old = corpus.get("m" + random.nextInt(120));
+    Mention next = people.mention(old.id(), random.nextInt(20), old.revision() + 1);
+    Mention.Type type = random.nextInt(5) == 0 ? Mention.Type.COMPANY : next.type();
+    Mention revised =
+        new Mention(
+            old.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of());
+    corpus.put(old.id(), revised);
+    mentions.add(revised);
+  }
+
+  private void add(String prefix, int count, String name, Map<String, String> attrs) {
+    IntStream.range(0, count)
+        .forEach(
+            i ->
+                mentions.add(
+                    new Mention(prefix + i, null, Mention.Type.PERSON, name, attrs, null)));
+  }
+
+  private Decision make(Decision.Kind kind, String one, String other) {
+    Decision decision = new Decision(kind, one, other);
+    standing.add(decision);
+    rulings.add(new Ruling(decision, false, new Ruling.Signature(++tickets, 0, "", "")));
+    return decision;
+  }
+
+  private void revoke(Decision decision) {
+    standing.remove(decision);
+    rulings.add(new Ruling(decision, true, new Ruling.Signature(++tickets, 0, "", "")));
+  }
+
+  /** Runs one epoch on what was sent since the last. */
+  private Resolution advance(boolean refit) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    Source.WithRulings source =
+        (part, parts, toMentions, toRulings) -> {
+          People.source(mentions).read(part, parts, toMentions);
+          for (int i = part; i < rulings.size(); i += parts) {
+            toRulings.accept(rulings.get(i));
+          }
+        };
+    Resolution resolution = resolver.advance(source, refit);
+    mentions.clear();
+    rulings.clear();
+    return resolution;
+  }
+
+  /** The same, and checks all of it. */
+  private Map<String, Long> epoch(boolean refit) {
+    Resolution resolution = advance(refit);
+    entityOf = Audit.of(resolver, corpus, standing);
+    standing.forEach(this::checkVerdict);
+    assertThat(resolution.decisions()).isEqualTo(standing.size());
+    assertThat(resolution.contradicted())
+        .isEqualTo(standing.stream().filter(d -> verdictOn(d).status() != Status.HELD).count());
+    return entityOf;
+  }
+
+  private void checkVerdict(Decision decision) {
+    Verdict verdict = verdictOn(decision);
+    boolean together = entityOf.get(decision.first()).equals(entityOf.get(decision.second()));
+    assertThat(verdict.stands()).isTrue();
+    assertThat(together).as("%s", verdict).isEqualTo(decision.kind() == SAME && verdict.inForce());
+    assertThat(verdict.contradicts())
+        .allMatch(other -> standing.contains(other) && other.kind() != decision.kind());
+    if (decision.kind() == DIFFERENT) {
+      assertThat(verdict.status() == Status.CONTRADICTED)
+          .as("%s", verdict)
+          .isEqualTo(chainedTo(decision.first(), new HashSet<>()).contains(decision.second()));
+    } else if (!verdict.inForce()) {
+      assertThat(verdict.contradicts().isEmpty()).isNotEqualTo(isOfOneType(decision));
+    }
+  }
+
+  private Set<String> chainedTo(String mention, Set<String> reached) {
+    if (reached.add(mention)) {
+      standing.stream()
+          .filter(link -> link.kind() == SAME && link.mentions().contains(mention))
+          .filter(this::isOfOneType)
+          .forEach(link -> chainedTo(link.other(mention), reached));
+    }
+    return reached;
+  }
+
+  private boolean isOfOneType(Decision decision) {
+    return corpus.get(decision.first()).type() == corpus.get(decision.second()).type();
+  }
+
+  private Verdict verdictOn(Decision decision) {
+    Docket docket = new Docket(resolver.at(Docket.HOME).rows());
+    return Arrays.stream(docket.keysOn(decision.first()))
+        .mapToObj(docket::verdict)
+        .filter(verdict -> verdict.decision().equals(decision))
+        .findAny()
+        .orElseThrow();
+  }
+}

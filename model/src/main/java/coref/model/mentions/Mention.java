@@ -1,0 +1,102 @@
+package coref.model.mentions;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * One place where a record names a person or a company. Two mentions are equal exactly if they have
+ * the same body, however their JSON was laid out.
+ *
+ * @param doc the filing that holds the mention, or null
+ * @param attrs sorted by key
+ * @param context the text around the mention, or null
+ * @param extra top-level fields that the contract does not know, as JSON text by name. They are
+ *     kept and given back, and are no evidence
+ */
+public record Mention(
+    String id,
+    String doc,
+    Type type,
+    String name,
+    Map<String, String> attrs,
+    String context,
+    long revision,
+    Map<String, String> extra) {
+
+  private static final String PLACEHOLDER_NAME = "(quarantined)";
+
+  /** Mentions of different types never share an entity. */
+  public enum Type {
+    PERSON,
+    COMPANY;
+
+    /** The word used in files and in the API. */
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public Mention {
+    attrs = Attributes.of(attrs);
+    extra = Attributes.of(extra);
+  }
+
+  /** A first revision with no unknown fields. */
+  public Mention(
+      String id, String doc, Type type, String name, Map<String, String> attrs, String context) {
+    this(id, doc, type, name, attrs, context, 0, Map.of());
+  }
+
+  /**
+   * What is resolved in place of a mention whose text must not be read. It is evidence of nothing.
+   * No client can send one, since its id is empty.
+   */
+  public static Mention placeholder(Type type) {
+    return new Mention("", null, type, PLACEHOLDER_NAME, Map.of(), null);
+  }
+
+  public boolean isPlaceholder() {
+    return id.isEmpty() && name.equals(PLACEHOLDER_NAME);
+  }
+
+  /** Writes the binary form, which is the same for equal mentions. The id comes first. */
+  public void writeTo(ByteWriter out) {
+    out.string(id).varint(type.ordinal() | (doc == null ? 0 : 2) | (context == null ? 0 : 4));
+    out.signed(revision).string(name);
+    if (doc != null) {
+      out.string(doc);
+    }
+    Attributes.of(attrs).writeTo(out);
+    if (context != null) {
+      out.string(context);
+    }
+    Attributes.of(extra).writeTo(out);
+  }
+
+  public static Mention readFrom(ByteReader in) {
+    String id = in.string();
+    int flags = in.count();
+    long revision = in.signed();
+    String name = in.string();
+    String doc = (flags & 2) == 0 ? null : in.string();
+    Map<String, String> attrs = Attributes.readFrom(in);
+    String context = (flags & 4) == 0 ? null : in.string();
+    Type type = (flags & 1) == 0 ? Type.PERSON : Type.COMPANY;
+    return new Mention(id, doc, type, name, attrs, context, revision, Attributes.readFrom(in));
+  }
+
+  /** The type in the binary form, without decoding the rest. */
+  public static Type typeOf(ByteReader in) {
+    return (in.skipBytes().count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
+  }
+
+  /** The id, type and name in the binary form, as a mention that has nothing else. */
+  public static Mention readHead(ByteReader in) {
+    String id = in.string();
+    Type type = (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
+    in.signed();
+    return new Mention(id, null, type, in.string(), Map.of(), null);
+  }
+}

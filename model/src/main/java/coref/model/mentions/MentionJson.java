@@ -1,0 +1,251 @@
+package coref.model.mentions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One mention as one line of JSON. */
+public final class MentionJson {
+  public static final int MAX_ID_BYTES = 256;
+
+  // Attribute keys are the sender's, so a table of all the keys ever seen would be unbounded.
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          // Escaped, an emoji takes thrice the bytes, and an exported line could be too long to
+          // read.
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(64).build())
+          .build();
+
+  private MentionJson() {}
+
+  /**
+   * Parses and checks one line, without its line break.
+   *
+   * @throws BadInputException with what to mend; the caller adds where
+   */
+  public static Mention parse(byte[] line, int from, int length) {
+    Mention plain = PlainJson.parse(line, from, length);
+    return plain != null ? plain : parseAny(line, from, length);
+  }
+
+  static Mention parseAny(byte[] line, int from, int length) {
+    CharBuffer text;
+    try {
+      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
+    } catch (CharacterCodingException e) {
+      throw new BadInputException("the line is not valid UTF-8; convert the input to UTF-8");
+    }
+    try (JsonParser json = JSON.createParser(text.array(), 0, text.limit())) {
+      Mention mention = parse(json);
+      if (json.nextToken() != null) {
+        throw new BadInputException("more follows the mention; put each on a line of its own");
+      }
+      return mention;
+    } catch (JsonProcessingException e) {
+      throw new BadInputException(
+          "broken JSON ("
+              + e.getOriginalMessage().split(" \\(start marker| \\(for |\n", 2)[0]
+              + "); expected one JSON object on each line");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Mention parse(JsonParser json) throws IOException {
+    if (json.nextToken() != JsonToken.START_OBJECT) {
+      throw new BadInputException("the line is not a JSON object; expected one on each line");
+    }
+    String id = null;
+    String doc = null;
+    String type = null;
+    String name = null;
+    String context = null;
+    long revision = 0;
+    Map<String, String> attrs = Map.of();
+    Map<String, String> extra = new TreeMap<>();
+    for (String field; (field = json.nextFieldName()) != null; ) {
+      if (json.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      switch (field) {
+        case "id" -> id = string(json, field);
+        case "doc" -> doc = string(json, field);
+        case "type" -> type = string(json, field);
+        case "name" -> name = string(json, field);
+        case "context" -> context = string(json, field);
+        case "revision" -> revision = revision(json);
+        case "attrs" -> attrs = attrs(json);
+        default -> extra.put(unicode(field, "a field's name"), unicode(copy(json), field));
+      }
+    }
+    return checked(id, doc, type, name, attrs, context, revision, extra);
+  }
+
+  static Mention checked(
+      String id,
+      String doc,
+      String type,
+      String name,
+      Map<String, String> attrs,
+      String context,
+      long revision,
+      Map<String, String> extra) {
+    return new Mention(
+        checkId(id), doc, type(type), required(name, "name"), attrs, context, revision, extra);
+  }
+
+  private static Map<String, String> attrs(JsonParser json) throws IOException {
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      throw new BadInputException("\"attrs\" is not an object; expected strings by string keys");
+    }
+    Map<String, String> attrs = new TreeMap<>();
+    for (String key; (key = json.nextFieldName()) != null; ) {
+      if (json.nextToken() != JsonToken.VALUE_NULL) {
+        attrs.put(unicode(key, "attrs"), string(json, key));
+      }
+    }
+    return attrs;
+  }
+
+  private static String string(JsonParser json, String field) throws IOException {
+    if (json.currentToken() != JsonToken.VALUE_STRING) {
+      throw new BadInputException(quote(field) + " is not a string; put its value in quotes");
+    }
+    return unicode(json.getText(), field);
+  }
+
+  /** JSON can escape half of a surrogate pair, which UTF-8 cannot store. */
+  private static String unicode(String text, String field) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        throw new BadInputException(quote(field) + " has half of a surrogate pair; remove it");
+      }
+    }
+    return text;
+  }
+
+  private static long revision(JsonParser json) throws IOException {
+    if (json.currentToken() != JsonToken.VALUE_NUMBER_INT
+        || json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+      throw new BadInputException("\"revision\" is not a 64-bit integer; write one, such as 2");
+    }
+    return json.getLongValue();
+  }
+
+  private static String copy(JsonParser json) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator out = JSON.createGenerator(text)) {
+      int depth = 0;
+      do {
+        if (json.currentToken().isNumeric()) {
+          out.writeNumber(json.getText()); // As written: no type of ours holds every number.
+        } else {
+          out.copyCurrentEvent(json);
+        }
+        depth += json.currentToken().isStructStart() ? 1 : 0;
+        depth -= json.currentToken().isStructEnd() ? 1 : 0;
+      } while (depth > 0 && json.nextToken() != null);
+    }
+    return text.toString();
+  }
+
+  private static String required(String value, String field) {
+    if (value == null || value.isBlank()) {
+      throw new BadInputException(
+          quote(field)
+              + (value == null ? " is missing" : " is empty")
+              + "; every mention needs one");
+    }
+    return value;
+  }
+
+  private static String checkId(String id) {
+    if (id == null || id.isEmpty()) {
+      return required(id, "id");
+    }
+    if (id.length() > MAX_ID_BYTES / 3 && id.getBytes(UTF_8).length > MAX_ID_BYTES) {
+      throw new BadInputException("\"id\" is over " + MAX_ID_BYTES + " bytes; use a shorter one");
+    }
+    for (int i = 0; i < id.length(); i++) {
+      if (Character.isISOControl(id.charAt(i))) {
+        throw new BadInputException("\"id\" has a control character; remove it");
+      }
+    }
+    return id;
+  }
+
+  /** The type with this label. */
+  public static Mention.Type type(String label) {
+    return switch (required(label, "type")) {
+      case "person" -> Mention.Type.PERSON;
+      case "company" -> Mention.Type.COMPANY;
+      default ->
+          throw new BadInputException(
+              "\"type\" is " + quote(label) + "; expected \"person\" or \"company\"");
+    };
+  }
+
+  private static String quote(String text) {
+    String shown = text.length() > 40 ? text.substring(0, 40) + "..." : text;
+    return '"' + shown.replaceAll("[\\p{Cc}\\p{Cs}]", "?") + '"';
+  }
+
+  /** The mention as UTF-8 JSON on one line, without a line break. */
+  public static byte[] toBytes(Mention mention) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+    try (JsonGenerator json = JSON.createGenerator(bytes)) {
+      write(mention, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static void write(Mention mention, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("id", mention.id());
+    if (mention.doc() != null) {
+      json.writeStringField("doc", mention.doc());
+    }
+    json.writeStringField("type", mention.type().label());
+    json.writeStringField("name", mention.name());
+    if (!mention.attrs().isEmpty()) {
+      json.writeObjectFieldStart("attrs");
+      for (Map.Entry<String, String> attr : mention.attrs().entrySet()) {
+        json.writeStringField(attr.getKey(), attr.getValue());
+      }
+      json.writeEndObject();
+    }
+    if (mention.context() != null) {
+      json.writeStringField("context", mention.context());
+    }
+    if (mention.revision() != 0) {
+      json.writeNumberField("revision", mention.revision());
+    }
+    for (Map.Entry<String, String> field : mention.extra().entrySet()) {
+      json.writeFieldName(field.getKey());
+      json.writeRawValue(field.getValue());
+    }
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>coref</groupId>
+    <artifactId>coref</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>coref-query</artifactId>
+  <description>The query index, and answers from a snapshot.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

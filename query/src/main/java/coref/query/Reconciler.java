@@ -1,0 +1,71 @@
+package coref.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
+import coref.query.Scorer.Fit;
+import coref.query.SnapshotReader.Hit;
+import coref.query.index.Entity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the entity that a row of somebody's table is about. The row is scored as a mention would
+ * be, so its other columns count as evidence, for or against, and exclude nobody.
+ */
+public record Reconciler(SnapshotReader reader, Scorer scorer) {
+  /** The most that a row can ask for, and how many of a name are scored however few it does. */
+  public static final int MOST_CANDIDATES = 20;
+
+  /** A row: what it could be, and what it says. */
+  public record Row(List<Mention.Type> types, String name, Map<String, String> attrs, int limit) {}
+
+  /** {@code chance} is the model's, that the row is of this entity and of no other or new one. */
+  public record Candidate(Fit fit, double chance) {}
+
+  /** The likeliest first. */
+  public CompletableFuture<List<Candidate>> candidates(Row row) {
+    List<Fit> fits = new ArrayList<>();
+    CompletableFuture<?> found = completedFuture(null);
+    for (Mention.Type type : row.name.isBlank() ? List.<Mention.Type>of() : row.types) {
+      found = found.thenCompose(before -> fits(row, type)).thenAccept(fits::addAll);
+    }
+    return found.thenApply(all -> weigh(fits, row.limit));
+  }
+
+  /** Entities of a like name, and any other that the row would join. */
+  private CompletableFuture<List<Fit>> fits(Row row, Mention.Type type) {
+    Mention mention = new Mention("", null, type, row.name, row.attrs, null);
+    return reader
+        .search(new NameQuery(row.name, type, Map.of(), MOST_CANDIDATES, /* similar= */ true))
+        .thenApply(hits -> hits.stream().map(Hit::entity).map(Entity::id).toList())
+        .thenCompose(
+            named ->
+                scorer
+                    .fits(mention, named)
+                    .thenApply(
+                        fits ->
+                            fits.stream()
+                                .filter(fit -> fit.gain() > 0 || named.contains(fit.entity().id()))
+                                .toList()));
+  }
+
+  /** A gain is the log odds against the row's being of a new entity. */
+  private static List<Candidate> weigh(List<Fit> fits, int limit) {
+    long top = Math.max(0, fits.stream().mapToLong(Fit::gain).max().orElse(0));
+    double all = odds(-top) + fits.stream().mapToDouble(fit -> odds(fit.gain() - top)).sum();
+    return fits.stream()
+        .sorted(Comparator.comparingLong(Fit::gain).reversed())
+        .limit(limit)
+        .map(fit -> new Candidate(fit, odds(fit.gain() - top) / all))
+        .toList();
+  }
+
+  private static double odds(long gain) {
+    return StrictMath.exp((double) gain / FixedPoint.NAT);
+  }
+}

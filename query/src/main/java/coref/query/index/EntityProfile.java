@@ -1,0 +1,128 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.Ids;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the directory knows of an entity, in one short row at its home: what a list of results
+ * shows, and the {@link TermCounts} by which a search is narrowed.
+ *
+ * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as
+ * text. Another one takes over when a mention brings it and it then has the higher count.
+ */
+public final class EntityProfile {
+  public static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
+
+  private static final int OVERFLOWED = 2;
+
+  private final long entity;
+  private final TermCounts terms;
+  private List<Highlight> highlights;
+  private long size;
+
+  /** Empty if all the mentions that had it have left, and none has joined since. */
+  private Spelling shown;
+
+  /** Its size is 0 if the id is retired or unknown. */
+  public EntityProfile(Rows rows, long entity) {
+    this.entity = entity;
+    this.terms = new TermCounts(rows, entity);
+    byte[] row = rows.get(TABLE, entity);
+    if (row == null) {
+      highlights = new ArrayList<>();
+      return;
+    }
+    ByteReader in = new ByteReader(row);
+    long header = in.varint();
+    size = header >>> 2;
+    shown = new Spelling(TypeBit.in(header), in.string());
+    highlights = Highlight.read(in);
+    terms.readFrom(in, (header & OVERFLOWED) != 0);
+  }
+
+  long size() {
+    return size;
+  }
+
+  public boolean hasAll(long[] wanted) {
+    for (long term : wanted) {
+      if (terms.count(term) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The name may be empty: see {@link coref.query.EntityPage#withName}. */
+  public Entity describe() {
+    Map<String, String> attrs = new LinkedHashMap<>();
+    highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
+    return new Entity(Ids.format(entity), shown.type(), shown.text(), size, attrs);
+  }
+
+  /** Applies the contributions, and writes the profile. */
+  void update(Shard shard, List<Contribution> contributions) {
+    boolean anyLeft = false;
+    for (Contribution mentions : contributions) {
+      size += mentions.mentions();
+      terms.add(mentions.spelling().term(), mentions.mentions());
+      for (int i = 0; i < mentions.terms().length; i++) {
+        terms.add(mentions.terms()[i], mentions.count(i));
+      }
+      anyLeft |= mentions.mentions() < 0 || mentions.counts() != null;
+    }
+    if (size > 0) {
+      chooseShown(contributions, anyLeft);
+    }
+    save(shard);
+  }
+
+  private void chooseShown(List<Contribution> contributions, boolean anyLeft) {
+    if (anyLeft && shown != null) {
+      highlights.removeIf(highlight -> terms.count(highlight.term()) == 0);
+      shown = terms.count(shown.term()) == 0 ? new Spelling(shown.type(), "") : shown;
+    }
+    for (Contribution mentions : contributions) {
+      shown = isBetter(mentions.spelling()) ? mentions.spelling() : shown;
+      mentions.highlights().forEach(highlight -> highlight.compete(highlights, terms::count));
+    }
+    highlights.sort(Highlight.ORDER);
+    highlights = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
+  }
+
+  /** Between spellings that are used equally often, the longer says more. */
+  private boolean isBetter(Spelling rival) {
+    if (shown == null || rival.equals(shown)) {
+      return shown == null;
+    }
+    long count = terms.count(rival.term());
+    long lead = shown.text().isEmpty() ? count : count - terms.count(shown.term());
+    if (lead != 0 || count == 0) {
+      return lead > 0;
+    }
+    int longer = rival.text().length() - shown.text().length();
+    return longer > 0 || (longer == 0 && rival.text().compareTo(shown.text()) > 0);
+  }
+
+  private void save(Shard shard) {
+    ByteWriter row = new ByteWriter(256);
+    if (size > 0) {
+      row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
+      Highlight.write(highlights, row.string(shown.text()));
+    }
+    terms.save(shard, row);
+    if (size > 0) {
+      shard.put(TABLE, entity, row.toBytes());
+    } else {
+      shard.delete(TABLE, entity);
+    }
+  }
+}

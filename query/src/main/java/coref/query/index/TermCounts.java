@@ -1,0 +1,159 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * How many of an entity's mentions have each of their {@link Terms}. With counts a mention leaves
+ * at the cost of joining, and no other mention is read.
+ *
+ * <p>The first terms lie in the entity's profile, as 23-bit fingerprints in the order in which they
+ * came, so that a changed row is a short patch. Each further term has a row of its own under all of
+ * its bits. So neither a row nor the chance of a false match grows with the entity.
+ */
+final class TermCounts {
+  static final Table OVERFLOW = new Table(32, "overflow terms", Table.Kind.PACKED);
+  static final int MAX_INLINE = 256;
+
+  private static final int FINGERPRINT = (1 << 23) - 1;
+  private static final int HAS_COUNT = 1 << 23;
+  private static final byte[] ONCE = {};
+
+  private final Rows rows;
+  private final long entity;
+  private int[] fingerprints = new int[32];
+  private int[] counts = new int[32];
+  private int size;
+  private boolean overflowed;
+
+  /** The present counts of the overflow rows that were changed, by their keys. Mostly null. */
+  private Long2LongMap changed;
+
+  TermCounts(Rows rows, long entity) {
+    this.rows = rows;
+    this.entity = entity;
+  }
+
+  /** Reads to the end of the row. */
+  void readFrom(ByteReader in, boolean overflowed) {
+    this.overflowed = overflowed;
+    while (in.hasMore()) {
+      int entry = in.fixed24();
+      append(entry & FINGERPRINT, (entry & HAS_COUNT) == 0 ? 1 : in.count());
+    }
+  }
+
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  long count(long term) {
+    int at = indexOf(term);
+    return (at < 0 ? 0 : counts[at]) + (overflowed ? overflowCount(keyOf(term)) : 0);
+  }
+
+  void add(long term, int amount) {
+    if (amount < 0) {
+      remove(term, -amount);
+    } else if (amount > 0) {
+      int at = indexOf(term);
+      if (at >= 0) {
+        counts[at] = Math.addExact(counts[at], amount);
+      } else if (size < MAX_INLINE) {
+        append((int) term & FINGERPRINT, amount);
+      } else {
+        long key = keyOf(term);
+        setOverflowCount(key, overflowCount(key) + amount);
+      }
+    }
+  }
+
+  /** The overflow row goes first, since the fingerprint may also count another term. */
+  private void remove(long term, int amount) {
+    long key = keyOf(term);
+    long held = overflowed ? overflowCount(key) : 0;
+    if (held > 0) {
+      setOverflowCount(key, Math.max(0, held - amount));
+    }
+    if (held < amount) {
+      int at = indexOf(term);
+      if (at < 0 || held + counts[at] < amount) {
+        throw new IllegalStateException(
+            "entity %d has too few of term %d: a change was reported twice, or not at all"
+                .formatted(entity, term));
+      }
+      counts[at] -= (int) (amount - held);
+    }
+  }
+
+  /** Ends the profile's row with the inline terms, and writes the overflow rows that changed. */
+  void save(Shard shard, ByteWriter profile) {
+    for (int i = 0; i < size; i++) {
+      if (counts[i] == 1) {
+        profile.fixed(fingerprints[i], 3);
+      } else if (counts[i] > 1) {
+        profile.fixed(fingerprints[i] | HAS_COUNT, 3).varint(counts[i]);
+      }
+    }
+    if (changed == null) {
+      return;
+    }
+    long[] keys = changed.keySet().toLongArray();
+    Arrays.sort(keys);
+    for (long key : keys) {
+      long count = changed.get(key);
+      if (count == 0) {
+        shard.delete(OVERFLOW, key);
+      } else {
+        shard.put(OVERFLOW, key, count == 1 ? ONCE : new ByteWriter(10).varint(count).toBytes());
+      }
+    }
+  }
+
+  private int indexOf(long term) {
+    int fingerprint = (int) term & FINGERPRINT;
+    for (int i = 0; i < size; i++) {
+      if (fingerprints[i] == fingerprint) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private void append(int fingerprint, int count) {
+    if (size == counts.length) {
+      fingerprints = Arrays.copyOf(fingerprints, MAX_INLINE);
+      counts = Arrays.copyOf(counts, MAX_INLINE);
+    }
+    fingerprints[size] = fingerprint;
+    counts[size++] = count;
+  }
+
+  private long keyOf(long term) {
+    return Sharding.beside(entity, Hashes.of(entity, term));
+  }
+
+  private long overflowCount(long key) {
+    if (changed != null && changed.containsKey(key)) {
+      return changed.get(key);
+    }
+    byte[] row = rows.get(OVERFLOW, key);
+    return row == null ? 0 : row.length == 0 ? 1 : new ByteReader(row).varint();
+  }
+
+  private void setOverflowCount(long key, long count) {
+    if (changed == null) {
+      changed = new Long2LongOpenHashMap();
+    }
+    changed.put(key, count);
+    overflowed = true;
+  }
+}

@@ -1,0 +1,117 @@
+package coref.query.index;
+
+import static coref.query.index.NamesakeList.END;
+import static coref.query.index.NamesakeList.POSITION_BITS;
+
+import coref.inference.dataflow.MemoryBudget;
+import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+
+/**
+ * An inverted index for each very long {@link NamesakeList}: from a term of a mention with that
+ * name to the position of the mention's entity. A row is only a key: 27 bits of a hash of the list
+ * and the term, and then the position.
+ *
+ * <p>It is append-only, and written without being read. A stale entry costs a search one look at
+ * the list or at a profile, which have the truth. The entities that were on the list before it was
+ * indexed are under a code of their own, and are candidates in every search.
+ */
+final class TermIndex {
+  static final Table TABLE = new Table(37, "term index", Table.Kind.GROUPED);
+
+  private static final int UNKNOWN_TERMS = 0;
+  private static final int MAX_SCANNED = 1024;
+  private static final int RARE = 32;
+  private static final byte[] EMPTY = {};
+
+  /** All the positions before {@code next} that may hold an entity with the terms. */
+  record Positions(LongSortedSet sorted, long next) {}
+
+  private TermIndex() {}
+
+  /**
+   * Mostly other bits than a profile's fingerprint, so that their false matches are independent.
+   */
+  static int code(long term) {
+    return (int) (term >>> Byte.SIZE);
+  }
+
+  /**
+   * The positions that have all the terms, found by scanning the rarest: the one whose first
+   * positions reach furthest. Those that have any one rare term are added, since the entity may
+   * have the other terms under another name.
+   */
+  static Positions find(Rows rows, long list, long[] terms, long from) {
+    Positions unknown = scan(rows, list, UNKNOWN_TERMS, from);
+    LongSortedSet found = new LongRBTreeSet(unknown.sorted);
+    Positions rarest = null;
+    for (long term : terms) {
+      Positions some = scan(rows, list, code(term), from);
+      if (some.sorted.size() <= RARE) {
+        found.addAll(some.sorted);
+      }
+      rarest = rarest == null || some.next > rarest.next ? some : rarest;
+    }
+    for (int i = 0; terms.length > 1 && i < terms.length; i++) {
+      long first = firstKey(list, code(terms[i]));
+      rarest.sorted.removeIf((long position) -> rows.get(TABLE, first | position) == null);
+    }
+    found.addAll(rarest.sorted);
+    long next = Math.min(rarest.next, unknown.next);
+    return new Positions(found.headSet(next), next);
+  }
+
+  private static Positions scan(Rows rows, long list, int code, long from) {
+    LongSortedSet found = new LongRBTreeSet();
+    long first = firstKey(list, code);
+    rows.scan(
+        TABLE,
+        first | from,
+        first | (END - 1),
+        (key, row) -> found.add(key - first) && found.size() <= MAX_SCANNED);
+    return new Positions(found, found.size() > MAX_SCANNED ? found.lastLong() : END);
+  }
+
+  private static long firstKey(long list, int code) {
+    return Sharding.beside(list, Hashes.of(list, code) << POSITION_BITS);
+  }
+
+  /** Collects a task's entries, and writes them in order. */
+  static final class Writer {
+    private final MemoryBudget budget;
+    private final LongArrayList keys = new LongArrayList();
+
+    Writer(MemoryBudget budget) {
+      this.budget = budget;
+    }
+
+    void add(long list, Posting posting) {
+      long position = NamesakeList.position(posting.entity());
+      for (int code : posting.codes()) {
+        keys.add(firstKey(list, code) | position);
+      }
+      budget.reserve((long) Long.BYTES * posting.codes().length);
+    }
+
+    void addWithUnknownTerms(long list, long entity) {
+      keys.add(firstKey(list, UNKNOWN_TERMS) | NamesakeList.position(entity));
+    }
+
+    void save(Shard shard) {
+      long[] sorted = keys.elements();
+      LongArrays.radixSort(sorted, 0, keys.size());
+      for (int i = 0; i < keys.size(); i++) {
+        if (i == 0 || sorted[i] != sorted[i - 1]) {
+          shard.put(TABLE, sorted[i], EMPTY);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package coref.query.shard;
+
+import coref.inference.schema.Lookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import coref.query.index.Anchor;
+import coref.query.index.Lexicon;
+import coref.query.index.SearchName;
+import coref.query.index.TypeBit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** The best of the names under one anchor that are like a name. */
+public record NamesLike(Anchor anchor, SearchName name, Set<Mention.Type> types)
+    implements ShardQuestion<List<NamesLike.Match>> {
+  public static final int MAX_NAMES = 128;
+
+  /** A name by the key of its {@link coref.query.index.NamesakeList}, and how well it matches. */
+  public record Match(long list, int score) {
+    public static final Comparator<Match> BEST_FIRST =
+        Comparator.comparingInt((Match match) -> -match.score).thenComparingLong(Match::list);
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.NAMES_LIKE;
+  }
+
+  @Override
+  public long key() {
+    return anchor.key(0, 0);
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.string(anchor.text())
+        .varint(anchor.part())
+        .string(String.join(" ", name.words()))
+        .varint(types.size());
+    types.forEach(type -> out.varint(TypeBit.of(type)));
+  }
+
+  static NamesLike readFrom(ByteReader in) {
+    Anchor anchor = new Anchor(in.string(), in.count());
+    SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
+    Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
+    for (int left = in.count(); left > 0; left--) {
+      types.add(TypeBit.in(in.count()));
+    }
+    return new NamesLike(anchor, name, types);
+  }
+
+  @Override
+  public void answer(Lookup shard, ByteWriter out) {
+    List<Match> best =
+        Lexicon.like(shard.rows(), anchor, name, types).long2IntEntrySet().stream()
+            .map(found -> new Match(found.getLongKey(), found.getIntValue()))
+            .sorted(Match.BEST_FIRST)
+            .limit(MAX_NAMES)
+            .toList();
+    out.varint(best.size());
+    best.forEach(match -> out.fixed64(match.list).varint(match.score));
+  }
+
+  @Override
+  public List<Match> readAnswer(ByteReader in) {
+    List<Match> matches = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      matches.add(new Match(in.fixed64(), in.count()));
+    }
+    return matches;
+  }
+}

@@ -1,0 +1,55 @@
+package coref.server.gateway.backend;
+
+import coref.query.shard.Shards;
+import coref.store.Storage;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What stands behind a gateway: one process, or a cluster. */
+public interface Deployment {
+  Storage storage();
+
+  /**
+   * The shards of a published snapshot.
+   *
+   * @param bulk whether they are read for a stream, which must not delay queries
+   */
+  Shards shards(Manifest snapshot, boolean bulk);
+
+  /** What keeps this gateway from serving, if anything does. */
+  Optional<String> obstacle();
+
+  /**
+   * How much of the backlog that the whole system can bear this gateway may hold.
+   *
+   * @param wanted what it would hold with the request at hand
+   */
+  CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
+
+  /** How many mentions this node's disk can see through an epoch. */
+  long roomForMentions();
+
+  /**
+   * The backlog that this gateway may hold if the snapshot is at the start of a bulk load, and
+   * otherwise 0. The disks have room for it only if it is partitioned by name.
+   *
+   * @param inherited the mentions that wait from before this gateway took any, at all gateways
+   */
+  default long bulkBacklog(Manifest newest, long inherited) {
+    return 0;
+  }
+
+  /** Hears that there is new work: mentions, or a request for a refit. */
+  void wake();
+
+  /** Why the newest epoch cannot be learned, if that is known. May block. */
+  default Optional<String> outage() throws IOException {
+    return Optional.empty();
+  }
+
+  /** The nodes and their roles, for operators. May block. */
+  Map<String, Object> describe() throws IOException;
+}

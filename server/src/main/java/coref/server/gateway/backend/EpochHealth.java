@@ -1,0 +1,25 @@
+package coref.server.gateway.backend;
+
+import coref.store.snapshot.Attempts;
+import coref.store.snapshot.Manifest;
+import java.time.Instant;
+
+/**
+ * Whether the next epoch is failing, and why, as the API reports it.
+ *
+ * @param next the epoch that is published next
+ * @param since when the first attempt at it failed; null like the rest, unless it is failing
+ */
+public record EpochHealth(
+    long next, boolean failing, int failures, String since, String cause, String error) {
+
+  public static EpochHealth of(Attempts attempts, Manifest newest) {
+    long next = newest.epoch() + 1;
+    if (!attempts.areFailingAfter(newest)) {
+      return new EpochHealth(next, false, 0, null, null, null);
+    }
+    String since = Instant.ofEpochMilli(attempts.firstFailedAt()).toString();
+    return new EpochHealth(
+        next, true, attempts.failures(), since, attempts.cause(), attempts.error());
+  }
+}

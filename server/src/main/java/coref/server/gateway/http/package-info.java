@@ -1,0 +1,4 @@
+/**
+ * Requests, responses, errors, tokens and limits. Nothing here depends on a particular endpoint.
+ */
+package coref.server.gateway.http;

@@ -1,0 +1,59 @@
+package coref.store.export;
+
+import coref.model.mentions.BadInputException;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The kinds of file in an export, which together hold the record. The label names the files, the
+ * stream of the API that fills them, and their digest. A restore loads them in this order.
+ */
+public enum ExportFile {
+  MENTIONS("ndjson"),
+  ASSIGNMENTS("tsv"),
+  DECISIONS("ndjson"),
+  /** A retired entity id, a tab, and the id that it leads to. */
+  REDIRECTS("tsv"),
+  /** Each body that lost to another with the same id and revision. */
+  CONFLICTS("ndjson"),
+  /** Each revision that a higher one replaced. */
+  SUPERSEDED("ndjson"),
+  /** The "id" of each mention in quarantine, and the "error" that put it there. */
+  QUARANTINE("ndjson");
+
+  /** The kinds that every export has. They share one digest, and each later kind has its own. */
+  public static final List<ExportFile> FIRST = List.of(MENTIONS, ASSIGNMENTS, DECISIONS);
+
+  private final String extension;
+
+  ExportFile(String extension) {
+    this.extension = extension;
+  }
+
+  public static ExportFile withLabel(String label) {
+    for (ExportFile kind : values()) {
+      if (kind.label().equals(label)) {
+        return kind;
+      }
+    }
+    throw new BadInputException(
+        "this version of coref knows no files of the kind \"" + label + '"');
+  }
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public boolean isJson() {
+    return extension.equals("ndjson");
+  }
+
+  /** What the exporter calls one of them. */
+  public String fileName(int number) {
+    return String.format(Locale.ROOT, "%s-%05d.%s", label(), number, extension);
+  }
+
+  public String glob() {
+    return label() + "*." + extension;
+  }
+}

@@ -1,0 +1,58 @@
+package coref.store.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Where acknowledged mentions wait for an epoch. An entry is a {@link Batch}. */
+public interface IngestLog {
+  /** A gateway's end of the log. Thread-safe. */
+  interface Appender extends AutoCloseable {
+    /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
+    CompletableFuture<Void> append(Batch batch);
+
+    /**
+     * Appends one batch for each of the {@link NamePartitioner}'s partitions. A log whose epochs
+     * are taken in passes gives each an entry of its partition.
+     */
+    default CompletableFuture<Void> appendPartitions(List<Batch> batches) {
+      return CompletableFuture.allOf(
+          batches.stream().map(this::append).toArray(CompletableFuture[]::new));
+    }
+
+    /** How many of the mentions appended here the cut does not hold. */
+    long backlog(Cut published);
+
+    @Override
+    void close();
+  }
+
+  Appender appender() throws IOException;
+
+  /** A cut that holds the previous one, and every append that completed before this call began. */
+  Cut cut(Cut previous) throws IOException;
+
+  /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
+  void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
+
+  /** Reads these entries of a stream, in order. */
+  default void read(long stream, long[] entries, Consumer<Batch> consumer) throws IOException {
+    for (long entry : entries) {
+      read(stream, entry, entry + 1, consumer);
+    }
+  }
+
+  /**
+   * Reads a range, but passes over the entries that no running node has. It fails if a node that is
+   * down may have such an entry, unless that is one of {@code goneNodes}.
+   */
+  default void readSurvivors(
+      long stream, long first, long end, List<String> goneNodes, Consumer<Batch> consumer)
+      throws IOException {
+    read(stream, first, end, consumer);
+  }
+
+  /** May drop entries of this cut, whose mentions are in a published snapshot. */
+  void trim(Cut published) throws IOException;
+}

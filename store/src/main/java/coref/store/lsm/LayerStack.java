@@ -1,0 +1,317 @@
+package coref.store.lsm;
+
+import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ChunkReader;
+import coref.store.segment.HashedKey;
+import coref.store.segment.Layer;
+import coref.store.segment.Layer.Seeker;
+import coref.store.segment.MergedCursor;
+import coref.store.segment.Patch;
+import coref.store.segment.Row;
+import coref.store.segment.RowCursor;
+import coref.store.segment.SegmentWriter;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Layers read as one: the newest that mentions a key decides. Thread-safe if the layers are.
+ *
+ * <p>The layers' bounds divide the keys into stretches. A read looks only at the layers that cover
+ * its stretch and hold its table, down to the first that clears the table.
+ */
+public final class LayerStack implements Rows {
+  private final List<Layer> layers;
+  private final long[] stretches;
+
+  /** By table and stretch, newest first. Filled on first use, since a task reads few tables. */
+  private final AtomicReferenceArray<Layer[][]> columns =
+      new AtomicReferenceArray<>(Table.MAX_TABLES);
+
+  private final List<Table> tables;
+
+  public LayerStack(List<? extends Layer> oldestFirst) {
+    layers = List.copyOf(oldestFirst);
+    LongSortedSet starts = new LongAVLTreeSet(new long[] {0});
+    for (Layer layer : layers) {
+      starts.add(layer.firstKey());
+      starts.add((layer.lastKey() + 1) & Long.MAX_VALUE);
+    }
+    stretches = starts.toLongArray();
+    tables = tablesOf(layers);
+  }
+
+  /** A newer build may have changed a table's kind, so the newest layer's word counts. */
+  private static List<Table> tablesOf(List<Layer> layers) {
+    Table[] byId = new Table[Table.MAX_TABLES];
+    for (Layer layer : layers) {
+      for (Table table : layer.tables()) {
+        Table other = byId[table.id()];
+        byId[table.id()] = table;
+        if (other != null && !other.name().equals(table.name())) {
+          throw new IllegalStateException("two tables have one id: " + other + " and " + table);
+        }
+      }
+    }
+    return Arrays.stream(byId).filter(Objects::nonNull).toList();
+  }
+
+  private Layer[] layersOf(Table table, long key) {
+    Layer[][] byStretch = columns.get(table.id());
+    if (byStretch == null) {
+      byStretch = columns(table);
+      columns.set(table.id(), byStretch);
+    }
+    return byStretch[stretchOf(key)];
+  }
+
+  private Layer[][] columns(Table table) {
+    long bit = 1L << table.id();
+    List<Layer> relevant =
+        layers.stream()
+            .filter(
+                layer ->
+                    layer.tables().stream().anyMatch(held -> held.id() == table.id())
+                        || (layer.cleared() & bit) != 0)
+            .toList();
+    Layer[][] byStretch = new Layer[stretches.length][];
+    for (int stretch = 0; stretch < stretches.length; stretch++) {
+      List<Layer> column = new ArrayList<>();
+      for (Layer layer : relevant) {
+        if (layer.firstKey() <= stretches[stretch] && stretches[stretch] <= layer.lastKey()) {
+          if ((layer.cleared() & bit) != 0) {
+            column.clear();
+          }
+          column.add(0, layer);
+        }
+      }
+      byStretch[stretch] = column.toArray(new Layer[0]);
+    }
+    return byStretch;
+  }
+
+  /** The tables that some layer has rows of, in the order of their ids. */
+  public List<Table> tables() {
+    return tables;
+  }
+
+  /** The layers that a read of this key may have to ask, newest first. */
+  public List<Layer> column(Table table, long key) {
+    return List.of(layersOf(table, key));
+  }
+
+  @Override
+  public byte[] get(Table table, long key) {
+    if (key < 0) {
+      return null;
+    }
+    Layer[] column = layersOf(table, key);
+    Assembled found = assemble(key, column.length, i -> column[i].get(table.id(), key));
+    return found == null ? null : found.row;
+  }
+
+  @Override
+  public <T> T parse(Table table, long key, Function<ChunkReader, T> parser) {
+    for (Layer layer : key < 0 ? List.<Layer>of() : column(table, key)) {
+      T parsed = layer.parseIfLarge(table.id(), key, parser);
+      if (parsed != null) {
+        return parsed;
+      }
+      Row found = layer.get(table.id(), key);
+      if (found != null) {
+        byte[] row = found.isPatch() ? get(table, key) : found.row();
+        return Layer.isTombstone(row) ? null : parser.apply(new ChunkReader(row));
+      }
+    }
+    return null;
+  }
+
+  /** A row, and the patch that went into it, or null if it is stored whole. */
+  record Assembled(byte[] row, byte[] patch) {}
+
+  /** For one thread's many look-ups in the table, fastest in ascending order. */
+  public Reader reader(Table table) {
+    return new Reader(table);
+  }
+
+  /** Keeps its position in each layer, so most of them cost a look-up only a probe of a filter. */
+  public final class Reader {
+    private final Table table;
+    private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
+    private final Seeker[][] byStretch = new Seeker[stretches.length][];
+    private int stretch;
+
+    private Reader(Table table) {
+      this.table = table;
+    }
+
+    /** The row, or null. */
+    public byte[] get(long key) {
+      Assembled found = assemble(key);
+      return found == null ? null : found.row;
+    }
+
+    /** Null if there is no row. */
+    Assembled assemble(long key) {
+      if (key < 0) {
+        return null;
+      }
+      Seeker[] column = seekersOf(key);
+      HashedKey sought = new HashedKey(key);
+      return LayerStack.assemble(key, column.length, i -> column[i].get(sought));
+    }
+
+    private Seeker[] seekersOf(long key) {
+      int next = stretch + 1;
+      if (key < stretches[stretch] || (next < stretches.length && key >= stretches[next])) {
+        stretch = stretchOf(key);
+      }
+      if (byStretch[stretch] == null) {
+        byStretch[stretch] =
+            Arrays.stream(layersOf(table, key))
+                .map(layer -> seekers.computeIfAbsent(layer, absent -> layer.seeker(table.id())))
+                .toArray(Seeker[]::new);
+      }
+      return byStretch[stretch];
+    }
+  }
+
+  /** From what each layer says of the key, newest first. Null if there is no row. */
+  private static Assembled assemble(long key, int layers, IntFunction<Row> rowOfLayer) {
+    byte[] patch = null;
+    for (int i = 0; i < layers; i++) {
+      Row found = rowOfLayer.apply(i);
+      if (found != null) {
+        if (!found.isPatch()) {
+          byte[] row = Patch.apply(found.row(), patch);
+          return Layer.isTombstone(row) ? null : new Assembled(row, patch);
+        }
+        patch = Patch.join(found.row(), patch);
+      }
+    }
+    requireWhole(patch == null, key);
+    return null;
+  }
+
+  private static void requireWhole(boolean whole, long key) {
+    if (!whole) {
+      throw new IllegalStateException("key " + key + " has a patch, and no row beneath it");
+    }
+  }
+
+  @Override
+  public void scan(Table table, long first, long last, Visitor visitor) {
+    visit(cursor(table, first, last, true), visitor);
+  }
+
+  /** Shows the visitor the rows that are not tombstones, for as long as it wants more. */
+  public static void visit(RowCursor cursor, Visitor visitor) {
+    while (cursor.next()) {
+      byte[] row = cursor.row();
+      requireWhole(!cursor.isPatch(), cursor.key());
+      if (!Layer.isTombstone(row) && !visitor.visit(cursor.key(), row)) {
+        return;
+      }
+    }
+  }
+
+  public RowCursor cursor(Table table, long first, long last, boolean withTombstones) {
+    return new Cursor(table, Math.max(0, first), last, withTombstones);
+  }
+
+  /**
+   * Writes one segment that can stand for these layers in a range which each covers wholly or not
+   * at all. Scratch tables are left out.
+   *
+   * @param beneath the layers that it will lie on. With none, deletions need not be remembered
+   */
+  public void mergeInto(SegmentWriter writer, long first, long last, List<Layer> beneath)
+      throws IOException {
+    boolean bottom = beneath.isEmpty();
+    long cleared = 0;
+    for (Layer layer : layers) {
+      cleared |= layer.firstKey() <= first && last <= layer.lastKey() ? layer.cleared() : 0;
+    }
+    writer.clear(bottom ? 0 : cleared);
+    LayerStack older = new LayerStack(beneath);
+    for (Table table : tables) {
+      if (table.kind() != Table.Kind.SCRATCH) {
+        boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
+        RowCursor rows = cursor(table, first, last, hidesOlder);
+        boolean patched = hidesOlder && !table.kind().isText();
+        writer.write(table, patched ? new Patching(rows, older.reader(table)) : rows);
+      }
+    }
+  }
+
+  private int stretchOf(long key) {
+    int found = Arrays.binarySearch(stretches, key);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  /** Merges one stretch after another. */
+  private final class Cursor implements RowCursor {
+    private final Table table;
+    private final long last;
+    private final boolean withTombstones;
+    private RowCursor merged = new MergedCursor(List.of());
+    private long reached;
+    private byte[] row;
+
+    Cursor(Table table, long first, long last, boolean withTombstones) {
+      this.table = table;
+      this.last = last;
+      this.withTombstones = withTombstones;
+      this.reached = first - 1;
+    }
+
+    @Override
+    public boolean next() {
+      do {
+        while (!merged.next()) {
+          if (reached >= last) {
+            return false;
+          }
+          enter(reached + 1);
+        }
+        row = merged.row();
+      } while (!withTombstones && Layer.isTombstone(row));
+      return true;
+    }
+
+    private void enter(long from) {
+      int following = stretchOf(from) + 1;
+      reached = following == stretches.length ? last : Math.min(last, stretches[following] - 1);
+      List<RowCursor> cursors = new ArrayList<>();
+      for (Layer layer : column(table, from)) {
+        cursors.add(layer.cursor(table.id(), from, reached));
+      }
+      merged = new MergedCursor(cursors);
+    }
+
+    @Override
+    public long key() {
+      return merged.key();
+    }
+
+    @Override
+    public byte[] row() {
+      return row;
+    }
+
+    @Override
+    public boolean isPatch() {
+      return merged.isPatch();
+    }
+  }
+}

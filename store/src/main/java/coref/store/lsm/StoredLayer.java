@@ -1,0 +1,111 @@
+package coref.store.lsm;
+
+import coref.inference.dataflow.Table;
+import coref.model.codec.ChunkReader;
+import coref.store.segment.CorruptSegmentException;
+import coref.store.segment.HashedKey;
+import coref.store.segment.Layer;
+import coref.store.segment.Row;
+import coref.store.segment.RowCursor;
+import coref.store.segment.SegmentReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The part of a segment that counts, read from the node's copy. A read that meets corruption has
+ * the copy fetched again, and is repeated.
+ */
+record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer {
+  @Override
+  public List<Table> tables() {
+    return copy.reader().tables();
+  }
+
+  @Override
+  public long cleared() {
+    return copy.reader().cleared();
+  }
+
+  @Override
+  public Optional<byte[]> trainedDictionary(int table) {
+    return copy.reader().trainedDictionary(table);
+  }
+
+  @Override
+  public long bytes(int table, long first, long last) {
+    return copy.read(reader -> reader.bytes(table, first, last));
+  }
+
+  @Override
+  public Row get(int table, long key) {
+    return copy.read(reader -> reader.get(table, key));
+  }
+
+  @Override
+  public Seeker seeker(int table) {
+    return new Seeker() {
+      private Seeker rows = open();
+
+      private Seeker open() {
+        return copy.read(reader -> reader.seeker(table));
+      }
+
+      @Override
+      public Row get(HashedKey sought) {
+        try {
+          return rows.get(sought);
+        } catch (CorruptSegmentException e) {
+          rows = open();
+          return StoredLayer.this.get(table, sought.key);
+        }
+      }
+    };
+  }
+
+  @Override
+  public <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
+    return copy.read(reader -> reader.parseIfLarge(table, key, parser));
+  }
+
+  @Override
+  public RowCursor cursor(int table, long first, long last) {
+    return new RowCursor() {
+      private final Function<SegmentReader, Boolean> step = this::step;
+
+      /** Null before the first step, and after one that failed. */
+      private RowCursor rows;
+
+      private long key = first - 1;
+
+      @Override
+      public boolean next() {
+        return key < last && copy.read(step);
+      }
+
+      private boolean step(SegmentReader reader) {
+        RowCursor stepping = rows == null ? reader.cursor(table, key + 1, last) : rows;
+        rows = null;
+        boolean more = stepping.next();
+        rows = stepping;
+        key = more ? rows.key() : key;
+        return more;
+      }
+
+      @Override
+      public long key() {
+        return key;
+      }
+
+      @Override
+      public byte[] row() {
+        return rows.row();
+      }
+
+      @Override
+      public boolean isPatch() {
+        return rows.isPatch();
+      }
+    };
+  }
+}

@@ -1,0 +1,100 @@
+package coref.store.snapshot;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** Which snapshot is the newest, and which older ones are retained. */
+public interface EpochPointer {
+  /** A snapshot at least as new as any that was published before this call began. */
+  Manifest latest() throws IOException;
+
+  /** The same, if it is known without waiting for anything. */
+  default Optional<Manifest> latestIfKnown() {
+    return Optional.empty();
+  }
+
+  /** A published snapshot, unless it is no longer retained. */
+  Optional<Manifest> at(long epoch) throws IOException;
+
+  /** The oldest epoch that is retained. */
+  long oldest() throws IOException;
+
+  /**
+   * Publishes the snapshot, if the newest is still its {@link Manifest#previousEpoch} and the
+   * caller still leads. If it passes over numbers, the snapshots before it are retired.
+   *
+   * @throws DeposedException if it was certainly not published
+   * @throws IOException if the outcome is unknown: nothing may be cleaned up
+   */
+  void publish(Manifest next) throws IOException, DeposedException;
+
+  /**
+   * Stops retaining the epochs before this one. Their blobs may be deleted afterwards.
+   *
+   * @throws DeposedException unless the caller leads, even if there is nothing to retire
+   */
+  void retireBefore(long epoch) throws IOException, DeposedException;
+
+  /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
+  Attempts attempts() throws IOException;
+
+  /**
+   * Replaces the record of attempts.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(Attempts attempts) throws IOException, DeposedException;
+
+  /** How far the idle search had come when it last said so. It may lag. */
+  IdleProgress idleProgress() throws IOException;
+
+  /**
+   * Replaces the record of the idle search.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(IdleProgress progress) throws IOException, DeposedException;
+
+  /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
+  Damage damage() throws IOException;
+
+  /**
+   * Replaces the record of damage.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(Damage damage) throws IOException, DeposedException;
+
+  /** What an operator last agreed to give up. It may lag. */
+  Damage.Consent consent() throws IOException;
+
+  /** Replaces that. Any node may. */
+  void consent(Damage.Consent consent) throws IOException;
+
+  /** Asks for a refit, durably. Any node may. */
+  void requestRefit() throws IOException;
+
+  /** How many refits were ever asked for. A manifest says how many of them it has taken up. */
+  long refitRequests() throws IOException;
+
+  /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
+  void requestRetry() throws IOException;
+
+  /** How many such retries were ever asked for. A resolution says how many it has taken up. */
+  long retryRequests() throws IOException;
+
+  /**
+   * A number from 1 on that is higher than any returned before this call began, at any node. It
+   * puts the analysts' rulings in order, which the streams of the log do not.
+   */
+  long nextTicket() throws IOException;
+
+  /** Another distributor has taken over. */
+  final class DeposedException extends Exception {
+    private static final long serialVersionUID = 1L;
+
+    public DeposedException(String message) {
+      super(message);
+    }
+  }
+}

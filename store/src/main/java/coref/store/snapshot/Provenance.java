@@ -1,0 +1,60 @@
+package coref.store.snapshot;
+
+/**
+ * Where a snapshot's data comes from.
+ *
+ * @param restore the one that filled the service, or null
+ * @param salvage the last one, or null
+ */
+public record Provenance(Format format, Restore restore, Salvage salvage) {
+  /** Of a service that this build has founded. */
+  public static final Provenance NEW = new Provenance(Format.CURRENT, null);
+
+  /**
+   * @param export names the export, the same for all of its slices
+   * @param emptyEpoch the last epoch of the service while it was empty
+   * @param epoch the first that holds the export. No epoch between the two was published here
+   * @param lastTicket the highest that a restored decision has. New tickets are counted from it
+   */
+  public record Restore(String export, long emptyEpoch, long epoch, long lastTicket) {}
+
+  /**
+   * What was given up with ledgers that had lost every copy.
+   *
+   * @param epoch the first without them
+   * @param listBlob the {@link coref.inference.schema.LossList}
+   * @param unpublishedMentions acknowledged mentions and rulings that were in no snapshot yet
+   * @param mentions how many fewer than the snapshot before it has, new ones apart
+   * @param decisions the same for decisions that stand
+   */
+  public record Salvage(
+      long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions) {}
+
+  public Provenance(Format format, Restore restore) {
+    this(format, restore, null);
+  }
+
+  public Provenance after(Salvage last) {
+    return new Provenance(format, restore, last);
+  }
+
+  /** The epoch that this one replaces as the newest. */
+  public long epochBefore(long epoch) {
+    return restore != null && restore.epoch == epoch ? restore.emptyEpoch : epoch - 1;
+  }
+
+  /** What is added to each new ticket, so that it outranks those of restored decisions. */
+  public long ticketOffset() {
+    return restore == null ? 0 : restore.lastTicket;
+  }
+
+  /** The earliest epoch after which the history has every change. */
+  public long historyFrom() {
+    return restore == null ? 0 : restore.epoch - 1;
+  }
+
+  /** The same, once this build has written the derived tables. */
+  public Provenance upgraded() {
+    return new Provenance(Format.CURRENT, restore, salvage);
+  }
+}

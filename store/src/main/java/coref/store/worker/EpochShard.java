@@ -1,0 +1,188 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.MemoryBudget;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.store.lsm.LayerStack;
+import coref.store.segment.Layer;
+import coref.store.segment.MergedCursor;
+import coref.store.segment.RowCursor;
+import coref.store.segment.SegmentReader;
+import coref.store.segment.SegmentWriter;
+import coref.store.snapshot.Segment;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
+
+/** A shard during one stage: its published segments, the earlier stages' writes, and its own. */
+final class EpochShard implements Shard {
+  /** What a buffered row takes besides its own bytes. */
+  private static final int ROW_OVERHEAD = 40;
+
+  private final MemoryBudget budget;
+  private final ShardTask task;
+  private final long firstKey;
+  private final long lastKey;
+  private final List<Layer> published;
+  private final List<Layer> written;
+  private final LayerStack beneath;
+  private final TableBuffer[] buffers = new TableBuffer[Table.MAX_TABLES];
+  private final LayerStack.Reader[] readers = new LayerStack.Reader[Table.MAX_TABLES];
+  private long cleared;
+
+  EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier, MemoryBudget budget) {
+    this.budget = budget;
+    earlier.forEach(writes -> budget.reserve(writes.bytes().length));
+    this.task = task;
+    this.firstKey = task.sharding().firstKey(task.shard());
+    this.lastKey = task.sharding().lastKey(task.shard());
+    this.published = published;
+    this.written =
+        earlier.stream()
+            .filter(writes -> !writes.isEmpty())
+            .<Layer>map(writes -> SegmentReader.of(writes.bytes()))
+            .toList();
+    this.beneath = new LayerStack(Stream.concat(published.stream(), written.stream()).toList());
+  }
+
+  @Override
+  public int index() {
+    return task.shard();
+  }
+
+  @Override
+  public Sharding sharding() {
+    return task.sharding();
+  }
+
+  List<Segment> segments() {
+    return task.base();
+  }
+
+  /** One for each of {@link #segments}. */
+  List<Layer> published() {
+    return published;
+  }
+
+  /** The writes of the epoch's earlier stages, oldest first. */
+  List<Layer> earlierWrites() {
+    return written;
+  }
+
+  /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
+  List<Layer> takeWritten() {
+    Writes own = pack();
+    return own.isEmpty()
+        ? written
+        : Stream.concat(written.stream(), Stream.of(SegmentReader.of(own.bytes()))).toList();
+  }
+
+  @Override
+  public byte[] get(Table table, long key) {
+    stopIfInterrupted();
+    TableBuffer buffer = buffers[table.id()];
+    byte[] row = buffer == null ? null : buffer.get(key);
+    if (row != null) {
+      return Layer.isTombstone(row) ? null : row;
+    }
+    return isCleared(table) ? null : readerOf(table).get(key);
+  }
+
+  private LayerStack.Reader readerOf(Table table) {
+    if (readers[table.id()] == null) {
+      readers[table.id()] = beneath.reader(table);
+    }
+    return readers[table.id()];
+  }
+
+  @Override
+  public void scan(Table table, long first, long last, Visitor visitor) {
+    List<RowCursor> cursors = new ArrayList<>();
+    if (buffers[table.id()] != null) {
+      cursors.add(buffers[table.id()].cursor(first, last));
+    }
+    if (!isCleared(table)) {
+      cursors.add(beneath.cursor(table, first, last, false));
+    }
+    LayerStack.visit(
+        new MergedCursor(cursors),
+        (key, row) -> {
+          stopIfInterrupted();
+          return visitor.visit(key, row);
+        });
+  }
+
+  @Override
+  public void put(Table table, long key, byte[] row) {
+    stopIfInterrupted();
+    if (key < firstKey || key > lastKey) {
+      throw new IllegalArgumentException(
+          "key "
+              + key
+              + " of "
+              + table.name()
+              + " is not on shard "
+              + index()
+              + ": send it to its shard");
+    }
+    if (buffers[table.id()] == null) {
+      buffers[table.id()] = new TableBuffer(table);
+    }
+    budget.reserve(ROW_OVERHEAD + row.length);
+    buffers[table.id()].put(key, row);
+  }
+
+  @Override
+  public void delete(Table table, long key) {
+    put(table, key, Layer.TOMBSTONE);
+  }
+
+  @Override
+  public void clear(Table table) {
+    buffers[table.id()] = null;
+    cleared |= 1L << table.id();
+  }
+
+  /** An interrupt is how a task is told that its duplicate has won, or that the service ends. */
+  private static void stopIfInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the task was interrupted");
+    }
+  }
+
+  private boolean isCleared(Table table) {
+    return (cleared & (1L << table.id())) != 0;
+  }
+
+  /** Ends the stage. Each table's rows are let go as soon as they are packed. */
+  Writes pack() {
+    try {
+      return packRows();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Writes packRows() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, false);
+    writer.clear(cleared);
+    cleared = 0;
+    for (int id = 0; id < buffers.length; id++) {
+      if (buffers[id] != null) {
+        writer.write(buffers[id].table(), buffers[id].all());
+        buffers[id] = null;
+      }
+    }
+    if (writer.isEmpty()) {
+      return Writes.NONE;
+    }
+    writer.finish();
+    return new Writes(out.toByteArray());
+  }
+}

@@ -1,0 +1,63 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.MemoryBudget;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Tally;
+import coref.store.lsm.ShardView;
+import coref.store.segment.Layer;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * One stage on one shard. It keeps nothing between runs, so it may run on any node, or twice.
+ *
+ * @param base the shard's segments in the snapshot that the epoch began from
+ */
+public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base)
+    implements Serializable {
+
+  /** What the stage wrote, sent and counted, and how long that took. */
+  public record Result(Writes writes, List<Packet> packets, Tally tally, long nanos) {}
+
+  /**
+   * Runs the stage on this thread.
+   *
+   * @param earlier this shard's writes in the epoch's earlier stages, oldest first
+   * @param received what the stage before sent to this shard, in any order
+   */
+  public Result run(Site site, List<Writes> earlier, List<Packet> received) {
+    long start = System.nanoTime();
+    try (ShardView view = site.segments().open(base)) {
+      return site.host(() -> run(view.layers(), earlier, received, start));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The same, for a shard that has no segments and a stage that needs no {@link Site}. */
+  public Result runWithoutStorage(List<Writes> earlier, List<Packet> received) {
+    return run(List.of(), earlier, received, System.nanoTime());
+  }
+
+  private Result run(List<Layer> layers, List<Writes> earlier, List<Packet> received, long start) {
+    MemoryBudget budget = new MemoryBudget();
+    EpochShard rows = new EpochShard(this, layers, earlier, budget);
+    Tally tally = new Tally();
+    List<Packet> sent = exchange(rows, received, budget, tally);
+    return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
+  }
+
+  /** The mail's buffers are garbage by the time that the rows are packed. */
+  private List<Packet> exchange(
+      EpochShard rows, List<Packet> received, MemoryBudget budget, Tally tally) {
+    Mail mail = new Mail(shard, sharding, received, budget);
+    stage.run(rows, mail, tally);
+    return mail.close();
+  }
+}

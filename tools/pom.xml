@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>coref</groupId>
+    <artifactId>coref</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>coref-tools</artifactId>
+  <description>The corpus generator, the evaluation and the benchmarks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The parameters of a generated corpus. The same {@link Recipe} always gives the same mentions. */
+package coref.tools.corpus.spec;

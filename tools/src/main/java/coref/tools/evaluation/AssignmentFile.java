@@ -1,0 +1,65 @@
+package coref.tools.evaluation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.model.codec.Hashes;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Lines;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+
+/** A file of {@code mention id<TAB>entity id} lines. */
+public record AssignmentFile(Path path) {
+
+  /** Gives each line's mention and entity. Whatever either side refuses gets the file and line. */
+  public void forEach(BiConsumer<String, String> consumer) {
+    if (Files.isDirectory(path) || !Files.isReadable(path)) {
+      throw new BadInputException(path + ": no such file, or not readable; check the path");
+    }
+    try (InputStream in = Files.newInputStream(path)) {
+      Lines lines = new Lines(in).keepingByteOrderMark();
+      try {
+        while (lines.next()) {
+          split(new String(lines.bytes(), UTF_8), consumer);
+        }
+      } catch (BadInputException e) {
+        throw new BadInputException(path + ":" + lines.number() + ": " + e.getMessage());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void split(String line, BiConsumer<String, String> consumer) {
+    int tab = line.indexOf('\t');
+    if (tab <= 0 || tab == line.length() - 1 || line.indexOf('\t', tab + 1) >= 0) {
+      throw new BadInputException("expected a mention id, one tab and an entity id");
+    }
+    // Nothing tells a byte order mark from an id that begins with one, so it counts on no line.
+    int start = 0;
+    while (line.charAt(start) == '\uFEFF') {
+      start++;
+    }
+    consumer.accept(line.substring(start, tab), line.substring(tab + 1));
+  }
+
+  /** Refuses the file at the given occurrence, counted from 1, of the mention with this hash. */
+  BadInputException refuse(long mentionHash, int occurrence, String complaint) {
+    int[] seen = {0};
+    try {
+      forEach(
+          (mention, entity) -> {
+            if (Hashes.of(mention) == mentionHash && ++seen[0] == occurrence) {
+              throw new BadInputException("mention \"" + mention + "\" " + complaint);
+            }
+          });
+    } catch (BadInputException located) {
+      return located;
+    }
+    return new BadInputException(path + ": a mention " + complaint); // A pipe is read only once.
+  }
+}

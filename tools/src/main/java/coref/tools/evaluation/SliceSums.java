@@ -1,0 +1,60 @@
+package coref.tools.evaluation;
+
+import coref.tools.evaluation.Scores.Measure;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What the precision of one slice is computed from, or its recall: the two mirror each other. The
+ * sums of different entities add up.
+ */
+public record SliceSums(
+    long mentions, long entities, long pairs, long rightPairs, double rightShares) {
+
+  /** The sums of each {@link CorpusSlice}, in their order. */
+  public record Both(List<SliceSums> precision, List<SliceSums> recall) {
+    Both plus(Both other) {
+      return new Both(plus(precision, other.precision), plus(recall, other.recall));
+    }
+
+    private static List<SliceSums> plus(List<SliceSums> some, List<SliceSums> others) {
+      return IntStream.range(0, some.size())
+          .mapToObj(i -> some.get(i).plus(others.get(i)))
+          .toList();
+    }
+
+    /** The overall scores, and those of each other slice that has mentions. */
+    Map<CorpusSlice, Scores> scores() {
+      Map<CorpusSlice, Scores> scores = new EnumMap<>(CorpusSlice.class);
+      for (CorpusSlice slice : CorpusSlice.values()) {
+        SliceSums p = precision.get(slice.ordinal());
+        SliceSums r = recall.get(slice.ordinal());
+        if (r.mentions > 0 || slice == CorpusSlice.OVERALL) {
+          Measure pairwise = new Measure(p.pairwise(), r.pairwise());
+          Measure bCubed = new Measure(p.bCubed(), r.bCubed());
+          scores.put(slice, new Scores(r.mentions, r.entities, p.entities, pairwise, bCubed));
+        }
+      }
+      return scores;
+    }
+  }
+
+  private SliceSums plus(SliceSums other) {
+    return new SliceSums(
+        mentions + other.mentions,
+        entities + other.entities,
+        pairs + other.pairs,
+        rightPairs + other.rightPairs,
+        rightShares + other.rightShares);
+  }
+
+  private double pairwise() {
+    return pairs == 0 ? 1 : (double) rightPairs / (double) pairs;
+  }
+
+  private double bCubed() {
+    return mentions == 0 ? 1 : rightShares / (double) mentions;
+  }
+}

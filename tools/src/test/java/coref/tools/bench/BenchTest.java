@@ -1,0 +1,106 @@
+package coref.tools.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import coref.model.mentions.BadInputException;
+import coref.server.client.Parallel;
+import coref.server.gateway.http.Listener;
+import coref.server.local.LocalService;
+import coref.tools.corpus.CorpusPart;
+import coref.tools.corpus.spec.Profile;
+import coref.tools.corpus.spec.Recipe;
+import coref.tools.evaluation.SearchLoss;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+  private static final String TOKEN = "a-token-for-the-benchmark-s-own-test";
+  private static final Recipe RECIPE = Recipe.of(Profile.SKEWED, 1, 3000).withDays(2, 90);
+
+  @TempDir Path folder;
+
+  @Test
+  void timesTheDaysChecksTheAnswersAndGoesOnWhereTheLastRunEnded() throws Exception {
+    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    try (LocalService running =
+        new LocalService(
+            folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
+      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+
+      Result first =
+          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 200, 1, 50, 2, true, false));
+      assertThat(first.failures()).isEmpty();
+      assertThat(first.passed())
+          .anyMatch(finding -> finding.contains("each of 3,360 mentions once"));
+      assertThat(first.passed())
+          .anyMatch(finding -> finding.matches(".* and [1-9].* mentions in them compared .*"));
+      assertThat(first.total().mentions()).isEqualTo(180);
+      assertThat(first.epochs().counts()).containsEntry("added", 180L);
+      assertThat(first.paced().freshness().count()).isEqualTo(20);
+      assertThat(first.paced().queries()).containsKeys("search", "hottest_name", "largest_entity");
+
+      Result second =
+          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 0, 0, 0, 1, true, true));
+      assertThat(second.base()).isNull();
+      assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
+      // So small a corpus is drawn whole, but for its giant.
+      SearchLoss loss = second.searchLoss();
+      assertThat(loss.mentions()).isBetween(3000L, 3540L);
+      assertThat(loss.recall()).isCloseTo(second.quality().get(0).recall(), within(0.02));
+      assertThat(loss.precision()).isCloseTo(second.quality().get(0).precision(), within(0.02));
+      StringWriter text = new StringWriter();
+      new ResultText(new PrintWriter(text)).print(second);
+      assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");
+
+      Recipe other = Recipe.of(Profile.SKEWED, 2, 3000);
+      assertThatThrownBy(
+              () ->
+                  run(service, new MainJob.Plan(other, CorpusPart.WHOLE, 0, 0, 0, 1, true, false)))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("another corpus");
+    }
+  }
+
+  @Test
+  void twoClientsShareTheBaseAndEachDay() throws Exception {
+    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    try (LocalService running =
+            new LocalService(
+                folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
+        Parallel clients = new Parallel(2)) {
+      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+      Recipe oneDay = RECIPE.withDays(1, 90);
+      // Both have seen the empty service before either sends, as if started together.
+      List<MainJob> jobs = new ArrayList<>();
+      for (int part = 0; part < 2; part++) {
+        jobs.add(
+            job(
+                service,
+                new MainJob.Plan(oneDay, new CorpusPart(part, 2), 0, 0, 0, 1, false, false)));
+      }
+      for (MainJob job : jobs) {
+        clients.start(() -> assertThat(job.run().failures()).isEmpty());
+      }
+      clients.awaitAll();
+
+      assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3090);
+    }
+  }
+
+  private Result run(Service service, MainJob.Plan plan) throws Exception {
+    return job(service, plan).run();
+  }
+
+  private MainJob job(Service service, MainJob.Plan plan) throws Exception {
+    return new MainJob(service, plan, Files.createTempDirectory(folder, "run"), line -> {});
+  }
+}
