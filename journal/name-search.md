@@ -14,7 +14,7 @@ searches answered in one process with no network: `bench/directory/run 2000000` 
 
 ## What we built
 
-Three tables, kept by three stages after the search (`coref.query.index.Directory`):
+Three tables, kept by three stages after the search (`coref.query.index.QueryIndex`):
 
 | table | key | holds |
 | --- | --- | --- |

@@ -1,40 +1,40 @@
 package coref.distributor;
 
 import com.sun.management.OperatingSystemMXBean;
-import coref.inference.dataflow.Pipeline;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Tally;
 import coref.inference.schema.Assignment;
-import coref.inference.schema.Change;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
-import coref.query.NameQuery;
+import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
-import coref.query.index.Directory;
-import coref.query.index.Pass;
-import coref.query.shard.ShardAnswers;
+import coref.query.index.PassPosition;
+import coref.query.index.QueryIndex;
+import coref.query.shard.ShardQueryHandler;
 import coref.store.compaction.Compactor;
 import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.PoolWorkers;
-import coref.store.worker.Site;
-import coref.store.worker.WriteSegments;
-import coref.tools.corpus.Corpus;
-import coref.tools.corpus.Planted;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
+import coref.store.worker.WriteSegmentsStage;
+import coref.tools.corpus.LabeledMention;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -62,24 +62,25 @@ public final class DirectoryTrial {
   private static final Map<Long, Long> IDS = new HashMap<>();
   private static final Set<Long> TAKEN = new HashSet<>();
 
-  private final Corpus corpus;
-  private final Site site;
-  private final PoolWorkers pool;
+  private final SyntheticCorpus corpus;
+  private final TaskEnvironment site;
+  private final ThreadPoolWorkers pool;
   private final List<ShardView> views = new ArrayList<>();
-  private final Tally totals = new Tally();
+  private final Counters totals = new Counters();
   private Manifest manifest = Manifest.empty(SHARDS, 0);
 
-  private DirectoryTrial(Corpus corpus, Path folder) throws IOException {
+  private DirectoryTrial(SyntheticCorpus corpus, Path folder) throws IOException {
     this.corpus = corpus;
     LocalStorage storage = LocalStorage.open(folder, SHARDS);
-    site = new Site(storage, new SegmentFolder(folder.resolve("segments"), storage.blobs()));
-    pool = new PoolWorkers(site, 4);
+    site =
+        new TaskEnvironment(storage, new SegmentCache(folder.resolve("segments"), storage.blobs()));
+    pool = new ThreadPoolWorkers(site, 4);
   }
 
   /** Takes the number of mentions, the profile and an empty folder. */
   public static void main(String[] args) throws IOException {
-    Recipe recipe = Recipe.of(Profile.valueOf(args[1]), 1, Long.parseLong(args[0]));
-    DirectoryTrial trial = new DirectoryTrial(new Corpus(recipe), Path.of(args[2]));
+    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.valueOf(args[1]), 1, Long.parseLong(args[0]));
+    DirectoryTrial trial = new DirectoryTrial(new SyntheticCorpus(recipe), Path.of(args[2]));
     for (long from = 0; from < recipe.mentions(); from += EPOCH_MENTIONS) {
       trial.epoch(0, from, Math.min(recipe.mentions(), from + EPOCH_MENTIONS));
     }
@@ -94,15 +95,15 @@ public final class DirectoryTrial {
   }
 
   private void epoch(int day, long from, long to) throws IOException {
-    List<Planted> planted = new ArrayList<>();
+    List<LabeledMention> planted = new ArrayList<>();
     corpus.forEach(day, from, to, planted::add);
     try (EpochWorkers workers = pool.begin(manifest, 0)) {
       planted.forEach(DirectoryTrial::mint);
       workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
-      Pipeline pipeline = new Pipeline(workers);
-      Directory.update(pipeline, Resolution.EMPTY, 1, Pass.ONLY);
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      QueryIndex.update(pipeline, ResolutionState.EMPTY, 1, PassPosition.ONLY);
       pipeline.flush();
       totals.add("stages", cpuNanos() - start);
       workers.reports().forEach(stage -> totals.add("mail", stage.bytesSent()));
@@ -112,17 +113,20 @@ public final class DirectoryTrial {
       // So that only the directory is written.
       workers.run(
           (shard, mail, tally) ->
-              List.of(Tables.MENTIONS, Tables.of(0).assignments()).forEach(shard::clear));
+              List.of(InferenceTables.MENTIONS, InferenceTables.of(0).assignments())
+                  .forEach(shard::clear));
       long epoch = manifest.epoch() + 1;
       start = cpuNanos();
-      Tally written = workers.run(new WriteSegments(epoch, Compactor.Limits.DEFAULT));
+      Counters written =
+          workers.run(new WriteSegmentsStage(epoch, Compactor.CompactionLimits.DEFAULT));
       totals.add("writing", cpuNanos() - start);
       totals.add(
           "written",
-          written.get(WriteSegments.DELTA_BYTES) + written.get(WriteSegments.COMPACTED_BYTES));
+          written.get(WriteSegmentsStage.DELTA_BYTES)
+              + written.get(WriteSegmentsStage.COMPACTED_BYTES));
       totals.add("mentions", to - from);
-      var stacks = WriteSegments.stacks(written);
-      manifest = new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
+      var stacks = WriteSegmentsStage.stacks(written);
+      manifest = new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
     }
     views.forEach(ShardView::close);
     views.clear();
@@ -146,7 +150,7 @@ public final class DirectoryTrial {
   /** The rows that differ from the snapshot's. */
   private void weighDelta(EpochWorkers workers, long mentions) {
     for (Table table : tables()) {
-      Tally sums =
+      Counters sums =
           workers.run(
               (shard, mail, tally) ->
                   shard.scan(
@@ -175,15 +179,17 @@ public final class DirectoryTrial {
         .toList();
   }
 
-  private static void assign(Shard shard, Planted planted) {
-    long handle = Lookup.keyOf(planted.mention().id());
+  private static void assign(Shard shard, LabeledMention planted) {
+    long handle = ShardLookup.keyOf(planted.mention().id());
     if (shard.sharding().shardOf(handle) == shard.index()) {
       ByteWriter row = new ByteWriter();
       planted.mention().writeTo(row);
-      shard.put(Tables.MENTIONS, handle, row.toBytes());
+      shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
       shard.put(
-          Tables.of(0).assignments(), handle, new Assignment(entity(planted), Ids.NONE).toRow());
-      shard.put(Tables.CHANGES, handle, Change.NEW.toRow());
+          InferenceTables.of(0).assignments(),
+          handle,
+          new Assignment(entity(planted), EntityIds.NONE).toRow());
+      shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
     }
   }
 
@@ -191,7 +197,7 @@ public final class DirectoryTrial {
    * As in the search, an entity's home is chosen by the long words of its first name, unless that
    * is hot.
    */
-  private static void mint(Planted planted) {
+  private static void mint(LabeledMention planted) {
     IDS.computeIfAbsent(
         planted.entity(),
         entity -> {
@@ -200,14 +206,14 @@ public final class DirectoryTrial {
                   .filter(word -> !word.matches("[a-z]|mrs?|ms|dr|ltd|limited|inc|llc|gmbh"))
                   .mapToLong(Hashes::of)
                   .sum();
-          return Ids.mint(
-              Sharding.key(Corpus.hasHotName(entity) ? Hashes.of(entity, 1) : home),
+          return EntityIds.mint(
+              Sharding.key(SyntheticCorpus.hasHotName(entity) ? Hashes.of(entity, 1) : home),
               entity,
               TAKEN::add);
         });
   }
 
-  private static long entity(Planted planted) {
+  private static long entity(LabeledMention planted) {
     return IDS.get(planted.entity());
   }
 
@@ -239,8 +245,8 @@ public final class DirectoryTrial {
                 .get("rows");
         long bytes =
             workers
-                .run(new WriteSegments(1, Compactor.Limits.DEFAULT))
-                .get(WriteSegments.DELTA_BYTES);
+                .run(new WriteSegmentsStage(1, Compactor.CompactionLimits.DEFAULT))
+                .get(WriteSegmentsStage.DELTA_BYTES);
         System.out.printf(
             "%s: %.2f rows and %.1f bytes a mention%n",
             table.name(), (double) rows / mentions, (double) bytes / mentions);
@@ -250,26 +256,28 @@ public final class DirectoryTrial {
 
   private void queries() throws IOException {
     Random random = new Random(1);
-    List<Planted> sample = new ArrayList<>();
+    List<LabeledMention> sample = new ArrayList<>();
     for (int i = 0; i < QUERIES; i++) {
       sample.add(corpus.mention(0, random.nextLong(corpus.size(0))));
     }
     search(
-        "warm-up", sample, m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
-    search("name", sample, m -> new NameQuery(m.name(), m.type(), Map.of(), 10));
+        "warm-up",
+        sample,
+        m -> new SearchRequest(mistyped(m.name(), random), m.type(), Map.of(), 10));
+    search("name", sample, m -> new SearchRequest(m.name(), m.type(), Map.of(), 10));
     search(
         "name and similar ones",
         sample,
-        m -> new NameQuery(m.name(), m.type(), Map.of(), 10, true));
+        m -> new SearchRequest(m.name(), m.type(), Map.of(), 10, true));
     search(
         "name with a typo",
         sample,
-        m -> new NameQuery(mistyped(m.name(), random), m.type(), Map.of(), 10));
+        m -> new SearchRequest(mistyped(m.name(), random), m.type(), Map.of(), 10));
     search(
         "name and attributes",
         sample.subList(0, 2000),
-        m -> new NameQuery(m.name(), m.type(), m.attrs(), 10));
-    List<Planted> withCity =
+        m -> new SearchRequest(m.name(), m.type(), m.attrs(), 10));
+    List<LabeledMention> withCity =
         sample.stream()
             .filter(planted -> planted.mention().attrs().containsKey("city"))
             .limit(2000)
@@ -277,16 +285,19 @@ public final class DirectoryTrial {
     search(
         "name and city",
         withCity,
-        m -> new NameQuery(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
+        m -> new SearchRequest(m.name(), m.type(), Map.of("city", m.attrs().get("city")), 10));
     search(
         "hot name and city",
         withCity,
-        m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
-    search("hot name", sample, m -> new NameQuery(Corpus.HOT_NAME, null, Map.of(), 10));
+        m ->
+            new SearchRequest(
+                SyntheticCorpus.HOT_NAME, null, Map.of("city", m.attrs().get("city")), 10));
+    search(
+        "hot name", sample, m -> new SearchRequest(SyntheticCorpus.HOT_NAME, null, Map.of(), 10));
     search(
         "hot name, absent value",
         sample.subList(0, 100),
-        m -> new NameQuery(Corpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
+        m -> new SearchRequest(SyntheticCorpus.HOT_NAME, null, Map.of("identifier", m.id()), 10));
   }
 
   private static String mistyped(String name, Random random) {
@@ -296,7 +307,8 @@ public final class DirectoryTrial {
         : name;
   }
 
-  private void search(String label, List<Planted> sample, Function<Mention, NameQuery> query)
+  private void search(
+      String label, List<LabeledMention> sample, Function<Mention, SearchRequest> query)
       throws IOException {
     List<Runnable> asked = new ArrayList<>();
     SnapshotReader reader =
@@ -304,14 +316,15 @@ public final class DirectoryTrial {
             manifest,
             (epoch, shard, request) -> {
               CompletableFuture<byte[]> reply = new CompletableFuture<>();
-              asked.add(() -> reply.complete(ShardAnswers.answer(views.get(shard), 0, request)));
+              asked.add(
+                  () -> reply.complete(ShardQueryHandler.answer(views.get(shard), 0, request)));
               return reply;
             });
     double hops = 0, requests = 0, found = 0, missed = 0, shown = 0, scores = 0, sizes = 0;
     long reads = fileReads();
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    for (Planted planted : sample) {
-      CompletableFuture<List<SnapshotReader.Hit>> answer =
+    for (LabeledMention planted : sample) {
+      CompletableFuture<List<SnapshotReader.SearchHit>> answer =
           reader.search(query.apply(planted.mention()));
       for (; !asked.isEmpty(); hops++) {
         List<Runnable> hop = List.copyOf(asked);
@@ -319,9 +332,9 @@ public final class DirectoryTrial {
         requests += hop.size();
         hop.forEach(Runnable::run);
       }
-      String wanted = Ids.format(entity(planted));
+      String wanted = EntityIds.format(entity(planted));
       boolean has = false;
-      for (SnapshotReader.Hit hit : answer.join()) {
+      for (SnapshotReader.SearchHit hit : answer.join()) {
         has |= hit.entity().id().equals(wanted);
         shown++;
         scores += hit.score();

@@ -3,9 +3,9 @@ package coref.tools.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.server.client.CorefClient;
-import coref.tools.corpus.Corpus;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -26,12 +26,15 @@ final class QueryCost {
   /** The arguments are URL[,URL...], the base's mentions, queries a second, and spells. */
   public static void main(String[] args) throws Exception {
     List<URI> urls = Arrays.stream(args[0].split(",")).map(URI::create).toList();
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 1, Long.parseLong(args[1])));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 1, Long.parseLong(args[1])));
     int rate = Integer.parseInt(args[2]);
-    Service service = new Service(urls, System.getenv("COREF_TOKEN"), 1, () -> Duration.ZERO);
+    ServiceUnderTest service =
+        new ServiceUnderTest(urls, System.getenv("COREF_TOKEN"), 1, () -> Duration.ZERO);
     CorefClient client = service.client();
-    Questions questions = new Questions(corpus, client);
-    try (Analysts analysts = new Analysts(service, questions, new Audit(new RunVerdict()), rate)) {
+    QueryMix questions = new QueryMix(corpus, client);
+    try (QueryLoadGenerator analysts =
+        new QueryLoadGenerator(service, questions, new AnswerChecker(new CheckResults()), rate)) {
       for (int spell = 0; spell < Integer.parseInt(args[3]); spell++) {
         double cpu = sum(urls, "process_cpu_seconds_total");
         double remembered = sum(urls, "coref_remembered_replies_total");

@@ -1,19 +1,19 @@
-import coref.inference.batch.FileSource;
+import coref.inference.batch.FileMentionInput;
+import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.LocalFile;
-import coref.inference.batch.Resolver;
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.entities.StoredEntity;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
-import coref.inference.stages.admission.Source;
-import coref.inference.subentities.Part;
-import coref.tools.corpus.Corpus;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.subentities.MoveUnit;
 import coref.tools.corpus.CorpusFolder;
+import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -36,17 +36,17 @@ import java.util.stream.IntStream;
 /** See the script beside this file. */
 public final class SearchTrial {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final Source NOTHING = (part, parts, consumer) -> {};
+  private static final MentionInput NOTHING = (part, parts, consumer) -> {};
 
-  private final Resolver resolver;
-  private final Corpus corpus;
+  private final InMemoryResolver resolver;
+  private final SyntheticCorpus corpus;
   private final int shards;
   private final Map<String, Double> sums = new ConcurrentSkipListMap<>();
   private final AtomicLong nanos = new AtomicLong();
   private AtomicLongArray scoredByShard;
   private Map<String, Long> reported = Map.of();
 
-  private SearchTrial(Resolver resolver, Corpus corpus, int shards) {
+  private SearchTrial(InMemoryResolver resolver, SyntheticCorpus corpus, int shards) {
     this.resolver = resolver;
     this.corpus = corpus;
     this.shards = shards;
@@ -60,16 +60,17 @@ public final class SearchTrial {
     int days = Integer.parseInt(args[1]);
     int epochs = Integer.parseInt(args[2]);
     int shards = Math.max(1, Integer.parseInt(args[3]));
-    Settings standard = Settings.STANDARD;
-    Settings settings =
+    InferenceSettings standard = InferenceSettings.STANDARD;
+    InferenceSettings settings =
         unsplit
-            ? new Settings(0, standard.tactics(), Settings.Placement.RANDOM, 0, 1, 0)
+            ? new InferenceSettings(
+                0, standard.tactics(), InferenceSettings.PlacementStrategy.RANDOM, 0, 1, 0)
             : standard;
-    Corpus corpus = CorpusFolder.read(folder);
-    try (Resolver resolver = new Resolver(shards, 4, settings, null)) {
+    SyntheticCorpus corpus = CorpusFolder.read(folder);
+    try (InMemoryResolver resolver = new InMemoryResolver(shards, 4, settings, null)) {
       SearchTrial trial = new SearchTrial(resolver, corpus, shards);
       // One sampler cannot take up days, so it is given them with the base.
-      Source base = days(folder, 0, unsplit ? days : 0);
+      MentionInput base = days(folder, 0, unsplit ? days : 0);
       for (int epoch = 0; epoch < epochs; epoch++) {
         resolver.resolve(base.share(epoch, epochs));
       }
@@ -88,8 +89,8 @@ public final class SearchTrial {
     }
   }
 
-  private static Source days(Path folder, int first, int last) {
-    return new FileSource(
+  private static MentionInput days(Path folder, int first, int last) {
+    return new FileMentionInput(
         IntStream.rangeClosed(first, last)
             .mapToObj(day -> LocalFile.of(CorpusFolder.file(folder, day)))
             .toList());
@@ -101,7 +102,7 @@ public final class SearchTrial {
       long start = THREADS.getCurrentThreadCpuTime();
       stage.run(counted, mail, tally);
       long took = THREADS.getCurrentThreadCpuTime() - start;
-      scoredByShard.addAndGet(shard.index(), tally.get(Counts.PROPOSALS));
+      scoredByShard.addAndGet(shard.index(), tally.get(CounterNames.PROPOSALS));
       nanos.addAndGet(took);
       sums.merge("us in " + stage.name(), took / 1e3, Double::sum);
       counted.counts.forEach(
@@ -119,7 +120,8 @@ public final class SearchTrial {
     long[] scored = new long[shards];
     Arrays.setAll(scored, scoredByShard::get);
     Arrays.sort(scored);
-    for (String count : List.of(Counts.PROPOSALS, Counts.OFFERS, Counts.MOVED_MENTIONS)) {
+    for (String count :
+        List.of(CounterNames.PROPOSALS, CounterNames.OFFERS, CounterNames.MOVED_MENTIONS)) {
       sums.put(count, (double) resolver.totals().get(count) - reported.getOrDefault(count, 0L));
     }
     System.out.printf(
@@ -140,7 +142,8 @@ public final class SearchTrial {
 
   private void quality(int days) {
     DayEvaluation evaluation = new DayEvaluation(corpus, 1, days);
-    resolver.forEachAssignment((mention, entity) -> evaluation.add(mention, Ids.format(entity)));
+    resolver.forEachAssignment(
+        (mention, entity) -> evaluation.add(mention, EntityIds.format(entity)));
     evaluation
         .scores()
         .forEach((slice, scores) -> System.out.printf("%-9s %s%n", slice.label(), scores.bCubed()));
@@ -164,7 +167,8 @@ public final class SearchTrial {
           pieces
               .computeIfAbsent(most.getKey(), truth -> new ArrayList<>())
               .add(new Piece(entity, most.getValue()));
-          Arrays.stream(Part.keysOf(load(entity).parts())).forEach(key -> holders.addTo(key, 1));
+          Arrays.stream(MoveUnit.keysOf(load(entity).parts()))
+              .forEach(key -> holders.addTo(key, 1));
         });
     Map<String, Double> lost = new TreeMap<>();
     for (List<Piece> all : pieces.values()) {
@@ -186,8 +190,8 @@ public final class SearchTrial {
       return "the model keeps them apart";
     }
     int rarest =
-        Arrays.stream(Part.keysOf(piece.parts()))
-            .filter(new LongOpenHashSet(Part.keysOf(largest.parts()))::contains)
+        Arrays.stream(MoveUnit.keysOf(piece.parts()))
+            .filter(new LongOpenHashSet(MoveUnit.keysOf(largest.parts()))::contains)
             .mapToInt(holders::get)
             .min()
             .orElse(0);
@@ -195,7 +199,7 @@ public final class SearchTrial {
   }
 
   private StoredEntity load(long entity) {
-    Lookup home = resolver.at(entity);
+    ShardLookup home = resolver.at(entity);
     byte[] row = home.rows().get(home.tables().entities(), entity);
     return new StoredEntity(entity, row, resolver.model(), 0);
   }

@@ -1,19 +1,19 @@
-import coref.inference.batch.Resolver;
-import coref.inference.context.Settings;
-import coref.inference.stages.fitting.Fitting;
-import coref.inference.stages.fitting.Trial;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.stages.fitting.ModelFitter;
+import coref.inference.stages.fitting.RefitTrial;
 import coref.model.Model;
-import coref.model.Sample;
-import coref.model.SampleBySource;
-import coref.model.Sources;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.codec.Hashes;
-import coref.model.features.Name;
-import coref.model.features.Words;
+import coref.model.features.ParsedName;
+import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
-import coref.tools.corpus.Corpus;
-import coref.tools.corpus.Planted;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.LabeledMention;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,29 +38,30 @@ public final class Ahead {
   private static final int DAYS = 3;
   private static final long IN_CLANS = 250_000;
 
-  private final List<Planted> kept = Collections.synchronizedList(new ArrayList<>());
+  private final List<LabeledMention> kept = Collections.synchronizedList(new ArrayList<>());
   private final Set<Long> revised = new HashSet<>();
 
   public static void main(String[] args) {
     Ahead ahead = new Ahead();
     List<byte[]> parts = ahead.cut(Integer.parseInt(args[0]));
-    Sample whole = merged(parts);
+    TrainingSample whole = merged(parts);
     System.out.println("model, regret; precision, recall and F1 of the clans, and of the revised");
-    ahead.print("all", Fitting.fit(whole), whole);
+    ahead.print("all", ModelFitter.fit(whole), whole);
     for (int i = 1; i < args.length; i++) {
-      Sample first = merged(parts.subList(0, 1));
+      TrainingSample first = merged(parts.subList(0, 1));
       first.extrapolate(Integer.parseInt(args[i]));
-      ahead.print("x " + args[i], Fitting.fit(first), whole);
+      ahead.print("x " + args[i], ModelFitter.fit(first), whole);
     }
   }
 
   /** Gives the sample of each epoch and day. */
   private List<byte[]> cut(int epochs) {
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 77, epochs * EPOCH));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 77, epochs * EPOCH));
     for (int day = 1; day <= DAYS; day++) {
       corpus.forEachEntity(day, revised::add);
     }
-    revised.removeIf(entity -> !Corpus.isRevised(entity));
+    revised.removeIf(entity -> !SyntheticCorpus.isRevised(entity));
     List<byte[]> parts =
         IntStream.range(0, epochs + DAYS)
             .parallel()
@@ -68,7 +69,7 @@ public final class Ahead {
                 part -> {
                   int day = Math.max(0, part - epochs + 1);
                   long from = day == 0 ? part * EPOCH : 0;
-                  Sample sample = new Sample(1);
+                  TrainingSample sample = new TrainingSample(1);
                   corpus.forEach(
                       day,
                       from,
@@ -87,9 +88,10 @@ public final class Ahead {
     return parts;
   }
 
-  private void print(String name, Model model, Sample whole) {
+  private void print(String name, Model model, TrainingSample whole) {
     Map<String, Long> found = new HashMap<>();
-    try (Resolver resolver = new Resolver(16, 4, Settings.STANDARD, model)) {
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(16, 4, InferenceSettings.STANDARD, model)) {
       resolver.resolve(
           (part, parts, consumer) -> {
             for (int i = part; i < kept.size(); i += parts) {
@@ -98,21 +100,23 @@ public final class Ahead {
           });
       resolver.forEachAssignment(found::put);
     }
-    Function<Planted, Long> entity = planted -> found.get(planted.mention().id());
+    Function<LabeledMention, Long> entity = planted -> found.get(planted.mention().id());
     System.out.printf(
         "%-6s %.3f   %s   %s%n",
         name,
-        Trial.of(model, new SampleBySource(Sources.ONE, List.of(whole))).regret(),
+        RefitTrial.of(model, new TrainingSampleBySource(SourceClassifier.ONE, List.of(whole)))
+            .regret(),
         bCubed(entity, planted -> !isRevised(planted)),
         bCubed(entity, this::isRevised));
   }
 
-  private String bCubed(Function<Planted, Long> found, Predicate<Planted> slice) {
-    Function<Planted, List<Long>> pair = planted -> List.of(planted.entity(), found.apply(planted));
-    Function<Planted, Double> both = sizes(pair);
-    Function<Planted, Double> predicted = sizes(found);
-    Function<Planted, Double> truth = sizes(Planted::entity);
-    List<Planted> some = kept.stream().filter(slice).toList();
+  private String bCubed(Function<LabeledMention, Long> found, Predicate<LabeledMention> slice) {
+    Function<LabeledMention, List<Long>> pair =
+        planted -> List.of(planted.entity(), found.apply(planted));
+    Function<LabeledMention, Double> both = sizes(pair);
+    Function<LabeledMention, Double> predicted = sizes(found);
+    Function<LabeledMention, Double> truth = sizes(LabeledMention::entity);
+    List<LabeledMention> some = kept.stream().filter(slice).toList();
     double precision =
         some.stream().mapToDouble(m -> both.apply(m) / predicted.apply(m)).sum() / some.size();
     double recall =
@@ -121,23 +125,25 @@ public final class Ahead {
         .formatted(precision, recall, 2 * precision * recall / (precision + recall));
   }
 
-  private Function<Planted, Double> sizes(Function<Planted, ?> group) {
+  private Function<LabeledMention, Double> sizes(Function<LabeledMention, ?> group) {
     Map<Object, Long> sizes =
         kept.stream().collect(Collectors.groupingBy(group, Collectors.counting()));
     return planted -> (double) sizes.get(group.apply(planted));
   }
 
-  private boolean isRevised(Planted planted) {
+  private boolean isRevised(LabeledMention planted) {
     return revised.contains(planted.entity());
   }
 
-  private static Sample merged(List<byte[]> parts) {
-    Sample sample = new Sample(1);
+  private static TrainingSample merged(List<byte[]> parts) {
+    TrainingSample sample = new TrainingSample(1);
     parts.forEach(sample::merge);
     return sample;
   }
 
   private static long clan(Mention mention) {
-    return Hashes.of(Words.sound(Name.of(mention).clan(mention.type() == Mention.Type.PERSON)), 5);
+    return Hashes.of(
+        WordNormalizer.sound(ParsedName.of(mention).clan(mention.type() == Mention.Type.PERSON)),
+        5);
   }
 }

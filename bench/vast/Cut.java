@@ -1,16 +1,16 @@
 import coref.model.codec.Hashes;
-import coref.model.features.Words;
+import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.tools.corpus.Corpus;
-import coref.tools.corpus.Planted;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.LabeledMention;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
+import coref.tools.corpus.world.BasePeriod;
 import coref.tools.corpus.world.Company;
 import coref.tools.corpus.world.Person;
 import coref.tools.corpus.world.PersonName;
 import coref.tools.corpus.world.TrueEntity;
-import coref.tools.corpus.world.Years;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -40,7 +40,8 @@ public final class Cut {
     long size = Long.parseLong(args[1]);
     long oneIn = Long.parseLong(args[2]);
     double hot = Double.parseDouble(args[3]);
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 78, size).withSkew(hot, 0));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 78, size).withSkew(hot, 0));
     long fittedOneIn = Math.max(1, size / FITTED);
     try (PrintStream mentions = open(folder.resolve("base.ndjson"));
         PrintStream truth = open(folder.resolve("truth.tsv"));
@@ -51,9 +52,9 @@ public final class Cut {
         Predicate<TrueEntity> isCut =
             party ->
                 hot > 0
-                    ? Corpus.hasHotName(party.id())
+                    ? SyntheticCorpus.hasHotName(party.id())
                     : oneIn == 0 ? hasInitials(party, "DK") : word(party) % oneIn == 0;
-        for (Planted planted : find(corpus, from, to, isCut)) {
+        for (LabeledMention planted : find(corpus, from, to, isCut)) {
           write(planted.mention(), mentions);
           truth.print(planted.mention().id() + "\t" + planted.entity() + "\n");
         }
@@ -65,13 +66,13 @@ public final class Cut {
     Files.writeString(folder.resolve("times"), Long.toString(fittedOneIn));
   }
 
-  private static List<Planted> find(
-      Corpus corpus, long from, long to, Predicate<TrueEntity> wanted) {
+  private static List<LabeledMention> find(
+      SyntheticCorpus corpus, long from, long to, Predicate<TrueEntity> wanted) {
     return IntStream.range(0, TASKS)
         .parallel()
         .mapToObj(
             task -> {
-              List<Planted> found = new ArrayList<>();
+              List<LabeledMention> found = new ArrayList<>();
               corpus.forEachOf(
                   from + (to - from) * task / TASKS,
                   from + (to - from) * (task + 1) / TASKS,
@@ -87,7 +88,7 @@ public final class Cut {
     if (!(party instanceof Person person)) {
       return false;
     }
-    PersonName name = person.name(Years.FIRST_DAY);
+    PersonName name = person.name(BasePeriod.FIRST_DAY);
     int given = pair.indexOf(name.given().usual().charAt(0));
     return given >= 0 && name.family().usual().charAt(0) == pair.charAt(1 - given);
   }
@@ -95,8 +96,8 @@ public final class Cut {
   private static long word(TrueEntity party) {
     String name =
         party instanceof Person person
-            ? person.name(Years.FIRST_DAY).family().usual()
-            : ((Company) party).name(Years.FIRST_DAY).brand().usual();
+            ? person.name(BasePeriod.FIRST_DAY).family().usual()
+            : ((Company) party).name(BasePeriod.FIRST_DAY).brand().usual();
     StringBuilder word = new StringBuilder("x");
     for (int i = 0; i < name.length() && name.charAt(i) != ' '; i++) {
       char letter = Character.toLowerCase(name.charAt(i));
@@ -104,7 +105,7 @@ public final class Cut {
         word.append(letter);
       }
     }
-    return Hashes.of(Words.sound(word.substring(word.length() > 1 ? 1 : 0)), 5);
+    return Hashes.of(WordNormalizer.sound(word.substring(word.length() > 1 ? 1 : 0)), 5);
   }
 
   private static void write(Mention mention, PrintStream out) {

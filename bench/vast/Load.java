@@ -1,21 +1,21 @@
-import coref.inference.batch.Resolver;
-import coref.inference.blocking.Holders;
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.blocking.BlockMembers;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Sharding;
-import coref.inference.schema.Tables;
-import coref.inference.stages.fitting.Fitting;
+import coref.inference.schema.InferenceTables;
+import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
-import coref.model.Sample;
+import coref.model.TrainingSample;
 import coref.model.comparison.FixedPoint;
 import coref.model.fitting.WordCounts;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionFiles;
 import coref.model.mentions.MentionJson;
 import coref.tools.evaluation.AssignmentFile;
-import coref.tools.evaluation.FileLoss;
+import coref.tools.evaluation.FileSearchLoss;
 import coref.tools.evaluation.SearchLossMeter;
-import coref.tools.evaluation.SearchLossMeter.Miss;
+import coref.tools.evaluation.SearchLossMeter.MissedMerge;
 import coref.tools.evaluation.TruthSample;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -50,7 +50,8 @@ public final class Load {
     try (var in = Files.lines(folder.resolve("base.ndjson"))) {
       in.forEach(line -> lines.add(line.getBytes(StandardCharsets.UTF_8)));
     }
-    try (Resolver resolver = new Resolver(SHARDS, THREADS, Settings.STANDARD, model);
+    try (InMemoryResolver resolver =
+            new InMemoryResolver(SHARDS, THREADS, InferenceSettings.STANDARD, model);
         PrintStream misses = new PrintStream(System.getProperty("misses", "/dev/null"), "UTF-8")) {
       load(resolver, lines);
       report(resolver, folder, lines, misses);
@@ -66,7 +67,8 @@ public final class Load {
     }
   }
 
-  private static void report(Resolver resolver, Path folder, List<byte[]> lines, PrintStream misses)
+  private static void report(
+      InMemoryResolver resolver, Path folder, List<byte[]> lines, PrintStream misses)
       throws IOException {
     Model model = resolver.model();
     Map<String, Double> causes = new TreeMap<>();
@@ -82,7 +84,7 @@ public final class Load {
               print("> ", miss.other(), misses);
             });
     var loss =
-        FileLoss.measure(
+        FileSearchLoss.measure(
             meter,
             TruthSample.of(new AssignmentFile(folder.resolve("truth.tsv")), DRAWN),
             to -> resolver.forEachAssignment((id, entity) -> to.accept(id, Long.toString(entity))),
@@ -92,7 +94,7 @@ public final class Load {
         (cause, lost) -> System.out.printf("  %.4f %s%n", lost / loss.mentions(), cause));
   }
 
-  private static void load(Resolver resolver, List<byte[]> lines) {
+  private static void load(InMemoryResolver resolver, List<byte[]> lines) {
     long cpu = workersCpu();
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       List<byte[]> some =
@@ -112,7 +114,7 @@ public final class Load {
           .at(new Sharding(SHARDS).firstKey(shard))
           .rows()
           .scan(
-              Tables.of(0).keys(),
+              InferenceTables.of(0).keys(),
               (key, row) -> {
                 rows.increment();
                 bytes.add(row.length);
@@ -125,8 +127,8 @@ public final class Load {
         EPOCHS,
         resolver.resolution().score() / FixedPoint.NAT,
         (workersCpu() - cpu) / 1e3 / mentions,
-        resolver.totals().get(Counts.PAIRS) / mentions,
-        resolver.totals().get(Counts.OFFERS) / mentions,
+        resolver.totals().get(CounterNames.PAIRS) / mentions,
+        resolver.totals().get(CounterNames.OFFERS) / mentions,
         rows.sum() / mentions,
         bytes.sum() / mentions);
   }
@@ -137,12 +139,12 @@ public final class Load {
   }
 
   /** By how many entities hold the rarest key that the two pieces share. */
-  private static String cause(Miss miss, Resolver resolver) {
+  private static String cause(MissedMerge miss, InMemoryResolver resolver) {
     long least =
         miss.sharedKeys()
             .longStream()
             .map(Sharding::shortKey)
-            .map(key -> Holders.of(key, resolver.at(key)).count())
+            .map(key -> BlockMembers.of(key, resolver.at(key)).count())
             .min()
             .orElse(-1);
     return least < 0
@@ -157,8 +159,8 @@ public final class Load {
     if (Files.exists(kept) && !Boolean.getBoolean("refit")) {
       return Model.fromBytes(Files.readAllBytes(kept));
     }
-    Sample sample = new Sample(1);
-    WordCounts.Counter counter = new WordCounts.Counter();
+    TrainingSample sample = new TrainingSample(1);
+    WordCounts.WordCounter counter = new WordCounts.WordCounter();
     MentionFiles.read(
         folder.resolve("fitted.ndjson"),
         mention -> {
@@ -169,7 +171,7 @@ public final class Load {
     words.merge(counter.commonest(1));
     sample.setWords(words);
     sample.extrapolate(Integer.parseInt(Files.readString(folder.resolve("times"))));
-    Model model = Fitting.fit(sample);
+    Model model = ModelFitter.fit(sample);
     if (!Boolean.getBoolean("refit")) {
       Files.write(kept, model.toBytes());
     }

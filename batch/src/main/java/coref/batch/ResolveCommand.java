@@ -2,15 +2,15 @@ package coref.batch;
 
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
-import coref.batch.output.OutputFile;
-import coref.batch.output.Progress;
-import coref.batch.output.Report;
+import coref.batch.output.AtomicOutputFile;
+import coref.batch.output.ProgressReporter;
+import coref.batch.output.ResolveReport;
 import coref.batch.spark.SparkSubmit;
+import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
-import coref.inference.batch.Resolver;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -68,7 +68,7 @@ public final class ResolveCommand implements Callable<Integer> {
     List<Path> paths = files.stream().map(file -> Path.of(file.toString())).toList();
     Stream.of(options.out, options.savedModel, options.report)
         .filter(Objects::nonNull)
-        .forEach(output -> OutputFile.check(Path.of(output), paths));
+        .forEach(output -> AtomicOutputFile.check(Path.of(output), paths));
     options.input.check(files);
     options.input.requireDistinctIds(files);
     return files;
@@ -80,21 +80,24 @@ public final class ResolveCommand implements Callable<Integer> {
         options.model == null
             ? null
             : ResolveOptions.readModel(LocalFile.of(Path.of(options.model)));
-    try (Resolver job = new Resolver(options.shards, options.threads, options.settings(), model);
-        Progress progress = new Progress(err)) {
+    try (InMemoryResolver job =
+            new InMemoryResolver(options.shards, options.threads, options.settings(), model);
+        ProgressReporter progress = new ProgressReporter(err)) {
       job.observe(stage -> progress.doing(stage.name()));
-      Resolution resolution = job.resolve(options.input.asSource(files, err::println));
+      ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
       progress.doing("writing");
       if (options.savedModel != null) {
-        OutputFile.write(Path.of(options.savedModel), out -> out.write(job.model().toBytes()));
+        AtomicOutputFile.write(
+            Path.of(options.savedModel), out -> out.write(job.model().toBytes()));
       }
       if (options.report != null) {
-        OutputFile.write(
-            Path.of(options.report), out -> Report.write(job, job.conflicts().iterator(), out));
+        AtomicOutputFile.write(
+            Path.of(options.report),
+            out -> ResolveReport.write(job, job.conflicts().iterator(), out));
       }
-      AssignmentFormat.Rows rows =
-          row -> job.forEachAssignment((id, entity) -> row.accept(id, Ids.format(entity)));
-      OutputFile.write(
+      AssignmentFormat.AssignmentSupplier rows =
+          row -> job.forEachAssignment((id, entity) -> row.accept(id, EntityIds.format(entity)));
+      AtomicOutputFile.write(
           Path.of(options.out), out -> AssignmentFormat.of(options.out).write(rows, out));
       ResolveOptions.summarize(resolution, err);
     }

@@ -4,18 +4,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.config.Secret;
+import coref.cluster.config.NodePort;
 import coref.cluster.node.LocalCluster;
-import coref.cluster.node.LocalCluster.Entry;
-import coref.model.factors.Ties;
+import coref.cluster.node.LocalCluster.NodeEntry;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.server.client.CorefClient;
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusFolder;
-import coref.tools.evaluation.CorpusSlice;
+import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;
+import coref.tools.evaluation.EvaluationSlice;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -57,7 +57,7 @@ class MainJobTest {
   static Path dir;
 
   private static RunningCluster cluster;
-  private static Corpus corpus;
+  private static SyntheticCorpus corpus;
   private static Random random;
 
   /** Two mentions that an analyst calls the same, whatever the evidence says. */
@@ -108,25 +108,25 @@ class MainJobTest {
     cluster.client(cluster.nodes().get(1)).post("/v1/decisions", same);
     ingest("day2");
     assertResolvedThrough(2, cluster.nodes());
-    assertThat(cluster.coref("search", Corpus.DEMO_NAME)).contains("Okafor");
+    assertThat(cluster.coref("search", SyntheticCorpus.DEMO_NAME)).contains("Okafor");
   }
 
   @Test
   @Order(2)
   @EnabledOnOs(OS.LINUX)
   void everyPortIsOnLoopbackAndRefusesAStranger() throws Throwable {
-    Map<InetSocketAddress, Port> known = new HashMap<>();
+    Map<InetSocketAddress, NodePort> known = new HashMap<>();
     for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
-      Stream.of(Port.values()).forEach(port -> known.put(node.address().socket(port), port));
+      Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
-    Set<Port> attacked = EnumSet.noneOf(Port.class);
+    Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
     for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
       assertThat(known).containsKey(address);
-      new Intruder(address).attack(known.get(address));
+      new UnauthenticatedClient(address).attack(known.get(address));
       attacked.add(known.get(address));
     }
-    assertThat(attacked).containsExactly(Port.values());
+    assertThat(attacked).containsExactly(NodePort.values());
   }
 
   @Test
@@ -134,7 +134,7 @@ class MainJobTest {
   void sparksPagesOpenWithTheAdminToken() throws Exception {
     NodeConfig node = new LocalCluster(dir.resolve("cluster")).nodes().get(0);
     URLConnection page =
-        URI.create("http://" + node.address().hostAndPort(Port.MASTER_PAGES))
+        URI.create("http://" + node.address().hostAndPort(NodePort.MASTER_PAGES))
             .toURL()
             .openConnection();
     byte[] login = ("coref:" + cluster.token()).getBytes(ISO_8859_1);
@@ -154,8 +154,8 @@ class MainJobTest {
       distributor = client.get("/v1/status").findPath("distributor");
     } while (!distributor.hasNonNull("stage") && !ingest.isDone());
     String leader = distributor.path("leader").asText();
-    List<Entry> survivors = new ArrayList<>(cluster.nodes());
-    Entry victim =
+    List<NodeEntry> survivors = new ArrayList<>(cluster.nodes());
+    NodeEntry victim =
         survivors.stream().filter(node -> node.id().equals(leader)).findAny().orElseThrow();
     survivors.remove(victim);
     cluster.kill(victim);
@@ -169,7 +169,7 @@ class MainJobTest {
   @Order(4)
   void noSecretIsOnACommandLineOrInALog() throws Exception {
     Path file = dir.resolve("cluster/secret");
-    Secret secret = Secret.read(file);
+    ClusterSecret secret = ClusterSecret.read(file);
     String[] secrets = {
       Files.readString(file).strip(),
       cluster.token(),
@@ -180,7 +180,7 @@ class MainJobTest {
     for (ProcessHandle process : cluster.processes()) {
       assertThat(process.info().commandLine().orElse("")).doesNotContain(secrets);
     }
-    for (Entry node : cluster.nodes()) {
+    for (NodeEntry node : cluster.nodes()) {
       for (Path log : filesIn(Path.of(node.data(), "logs"), "")) {
         assertThat(Files.readString(log, ISO_8859_1)).as("%s", log).doesNotContain(secrets);
       }
@@ -205,23 +205,24 @@ class MainJobTest {
     return cluster.coref("ingest", dir.resolve("corpus/" + file + ".ndjson"), "--wait");
   }
 
-  private static void assertResolvedThrough(int day, List<Entry> nodes) throws Exception {
+  private static void assertResolvedThrough(int day, List<NodeEntry> nodes) throws Exception {
     Map<String, String> entityOf = exportAndVerify("day" + day);
     assertThat(entityOf).hasSize(BASE + day * DAY);
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     entityOf.forEach(evaluation::add);
-    assertThat(evaluation.scores().get(CorpusSlice.OVERALL).bCubed().f1()).isGreaterThan(0.85);
+    assertThat(evaluation.scores().get(EvaluationSlice.OVERALL).bCubed().f1()).isGreaterThan(0.85);
     assertAnswersAgree(entityOf, day, nodes);
   }
 
-  private static void assertAnswersAgree(Map<String, String> entityOf, int day, List<Entry> nodes)
-      throws Exception {
-    for (Entry node : nodes) {
+  private static void assertAnswersAgree(
+      Map<String, String> entityOf, int day, List<NodeEntry> nodes) throws Exception {
+    for (NodeEntry node : nodes) {
       CorefClient client = cluster.client(node);
       JsonNode why =
           client.get("/v1/mentions/" + CorefClient.encode(decided.get(0)) + "/explanation");
       assertThat(why.path("entity").asText()).isEqualTo(entityOf.get(decided.get(1)));
-      assertThat(why.path("terms")).anyMatch(term -> term.path("score").asLong() == Ties.WEIGHT);
+      assertThat(why.path("terms"))
+          .anyMatch(term -> term.path("score").asLong() == ConstraintFactor.WEIGHT);
       for (int i = 0; i < QUESTIONS; i++) {
         Mention asked = corpus.mention(random.nextInt(day + 1), random.nextInt(DAY)).mention();
         String entity = entityOf.get(asked.id());

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.tools.evaluation.FileEvaluation;
-import coref.tools.evaluation.Scores.Measure;
+import coref.tools.evaluation.QualityScores.PrecisionRecall;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -35,7 +35,8 @@ final class ResolveCommandTest {
   void resolvesARegisterAccurately(String profile) {
     Path assignment = folder.resolve("out.tsv");
     assertThat(run("resolve", generate(profile, 20_000), "--out", assignment)).isZero();
-    Measure quality = FileEvaluation.score(folder.resolve("truth.tsv"), assignment, false).bCubed();
+    PrecisionRecall quality =
+        FileEvaluation.score(folder.resolve("truth.tsv"), assignment, false).bCubed();
     assertThat(quality.precision()).isGreaterThan(0.95);
     assertThat(quality.recall()).isGreaterThan(0.8);
   }

@@ -3,9 +3,9 @@ package coref.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.node.LocalCluster.Entry;
-import coref.cluster.node.LocalCluster.Listing;
-import coref.cluster.process.Jvm;
+import coref.cluster.node.LocalCluster.ClusterFile;
+import coref.cluster.node.LocalCluster.NodeEntry;
+import coref.cluster.process.JvmOptions;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.URI;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A cluster as its user sees it: through commands, {@code cluster.json} and HTTP. */
 final class RunningCluster {
   private final Path dir;
-  private Listing listing;
+  private ClusterFile listing;
 
   /** Taken while they run: a handle, unlike a killed node's pid, never comes to mean another. */
   private List<ProcessHandle> supervisors;
@@ -31,7 +31,7 @@ final class RunningCluster {
 
   void up(Object... options) throws IOException, InterruptedException {
     coref(Stream.concat(Stream.of("cluster", "up", "--dir", dir), Stream.of(options)).toArray());
-    listing = new ObjectMapper().readValue(dir.resolve("cluster.json").toFile(), Listing.class);
+    listing = new ObjectMapper().readValue(dir.resolve("cluster.json").toFile(), ClusterFile.class);
     supervisors = nodes().stream().map(node -> ProcessHandle.of(node.pid()).orElseThrow()).toList();
   }
 
@@ -39,7 +39,7 @@ final class RunningCluster {
     coref("cluster", "down", "--dir", dir);
   }
 
-  List<Entry> nodes() {
+  List<NodeEntry> nodes() {
     return listing.nodes();
   }
 
@@ -47,14 +47,15 @@ final class RunningCluster {
     return listing.token();
   }
 
-  CorefClient client(Entry node) {
+  CorefClient client(NodeEntry node) {
     return new CorefClient(List.of(URI.create(node.url())), token(), Duration.ofMinutes(3));
   }
 
   /** Runs a command in a process of its own, which has to succeed, and returns its output. */
   String coref(Object... arguments) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY));
-    command.addAll(List.of("-cp", Jvm.classPath(), Main.class.getName()));
+    List<String> command =
+        new ArrayList<>(List.of(JvmOptions.java(), JvmOptions.QUICK_COMPILER_ONLY));
+    command.addAll(List.of("-cp", JvmOptions.classPath(), Main.class.getName()));
     Stream.of(arguments).forEach(argument -> command.add(argument.toString()));
     Path out = dir.resolveSibling("command.out");
     Path err = dir.resolveSibling("command.err");
@@ -64,7 +65,7 @@ final class RunningCluster {
       builder.environment().put("COREF_TOKEN", token());
       builder
           .environment()
-          .put("COREF_URL", nodes().stream().map(Entry::url).collect(Collectors.joining(",")));
+          .put("COREF_URL", nodes().stream().map(NodeEntry::url).collect(Collectors.joining(",")));
     }
     Process process = builder.start();
     try {
@@ -77,7 +78,7 @@ final class RunningCluster {
   }
 
   /** Kills the node's process group. */
-  void kill(Entry node) throws IOException, InterruptedException {
+  void kill(NodeEntry node) throws IOException, InterruptedException {
     Process kill = new ProcessBuilder("bash", "-c", "kill -KILL -- -" + node.pid()).start();
     assertThat(kill.waitFor()).isZero();
   }

@@ -10,18 +10,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.options.NodeOptions;
 import coref.cluster.node.LocalCluster;
-import coref.cluster.process.Jvm;
+import coref.cluster.process.JvmOptions;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionFiles;
 import coref.model.mentions.MentionJson;
 import coref.server.client.CorefClient;
-import coref.server.client.Feed;
+import coref.server.client.IngestClient;
 import coref.store.local.LocalStorage;
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.evaluation.FileEvaluation;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -47,7 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ServeTest {
   private static final int DAYS = 3;
 
-  private record Outcome(int exit, String out, String err) {}
+  private record CommandResult(int exit, String out, String err) {}
 
   @TempDir Path folder;
   private Process service;
@@ -65,7 +65,8 @@ class ServeTest {
   @Test
   void aBaseAndItsDaysAreResolvedAnsweredAndVerifiedThoughTheServiceIsKilled() throws Exception {
     Path files = folder.resolve("corpus");
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 7, 6000).withDays(DAYS, 500));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 7, 6000).withDays(DAYS, 500));
     new CorpusFolder(corpus, CorpusPart.WHOLE, 1).write(files, written -> {});
     serve();
     assertThat(Files.readString(folder.resolve("serve.err"))).contains("one fsynced copy");
@@ -73,12 +74,12 @@ class ServeTest {
         .contains("6000 mentions acknowledged", "6000 mentions in", "settled");
     JsonNode base = client.latest();
 
-    new Feed(client, 2).send(List.of(CorpusFolder.file(files, 1)));
+    new IngestClient(client, 2).send(List.of(CorpusFolder.file(files, 1)));
     kill();
     deleteLocalSegments();
     serve();
     assertThat(client.get("/v1/snapshots/" + base.path("epoch"))).isEqualTo(base);
-    Outcome days =
+    CommandResult days =
         coref("ingest", CorpusFolder.file(files, 2), CorpusFolder.file(files, 3), "--wait");
     assertThat(days.out).contains("7500 mentions in");
 
@@ -186,12 +187,12 @@ class ServeTest {
 
   @Test
   void theDemoTellsItsStory() {
-    Outcome demo = inProcess("demo", "--mentions", 3000);
+    CommandResult demo = inProcess("demo", "--mentions", 3000);
     assertThat(demo.exit).as(demo.err).isZero();
     assertThat(demo.out).contains("3,090 mentions name", "Okafor", "exactly one entity");
   }
 
-  private static void assertFails(Outcome outcome, int exit, String message) {
+  private static void assertFails(CommandResult outcome, int exit, String message) {
     assertThat(outcome.err).contains(message).hasLineCount(1);
     assertThat(outcome.exit).isEqualTo(exit);
   }
@@ -210,11 +211,11 @@ class ServeTest {
     client = new CorefClient(List.of(URI.create(url)), token, Duration.ofMinutes(1));
   }
 
-  private Outcome coref(Object... arguments) throws Exception {
+  private CommandResult coref(Object... arguments) throws Exception {
     return run(Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray());
   }
 
-  private Outcome run(Object... arguments) throws Exception {
+  private CommandResult run(Object... arguments) throws Exception {
     Path out = folder.resolve("out");
     Path err = folder.resolve("err");
     ProcessBuilder builder =
@@ -222,7 +223,7 @@ class ServeTest {
     builder.environment().put("COREF_TOKEN", token);
     Process command = builder.start();
     try {
-      return new Outcome(command.waitFor(), Files.readString(out), Files.readString(err));
+      return new CommandResult(command.waitFor(), Files.readString(out), Files.readString(err));
     } finally {
       command.destroyForcibly();
     }
@@ -230,8 +231,8 @@ class ServeTest {
 
   private static ProcessBuilder process(Object... arguments) {
     List<String> command =
-        new ArrayList<>(List.of(Jvm.java(), Jvm.QUICK_COMPILER_ONLY, "-Xmx512m"));
-    command.addAll(List.of("-cp", Jvm.classPath(), Main.class.getName()));
+        new ArrayList<>(List.of(JvmOptions.java(), JvmOptions.QUICK_COMPILER_ONLY, "-Xmx512m"));
+    command.addAll(List.of("-cp", JvmOptions.classPath(), Main.class.getName()));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
     ProcessBuilder builder = new ProcessBuilder(command);
     // The JVM would announce these on standard error.
@@ -239,7 +240,7 @@ class ServeTest {
     return builder;
   }
 
-  private static Outcome inProcess(Object... arguments) {
+  private static CommandResult inProcess(Object... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int exit =
@@ -247,6 +248,6 @@ class ServeTest {
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
             .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
-    return new Outcome(exit, out.toString(), err.toString());
+    return new CommandResult(exit, out.toString(), err.toString());
   }
 }

@@ -1,16 +1,16 @@
 package coref.distributor;
 
-import coref.store.snapshot.Attempts;
+import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
-import coref.store.snapshot.Share;
+import coref.store.snapshot.PassScope;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the stored {@link Attempts} up to date. An attempt is recorded before it begins, so that a
- * distributor that dies during it is counted as a failure by its successor.
+ * Keeps the stored {@link EpochAttempts} up to date. An attempt is recorded before it begins, so
+ * that a distributor that dies during it is counted as a failure by its successor.
  */
 final class AttemptLog {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptLog.class);
@@ -19,7 +19,7 @@ final class AttemptLog {
   private final EpochPointer pointer;
 
   /** Null until the predecessor's record has been read. */
-  private Attempts attempts;
+  private EpochAttempts attempts;
 
   private Throwable lastFailure;
 
@@ -37,18 +37,18 @@ final class AttemptLog {
       }
     }
     if (attempts.epoch() != epoch) {
-      attempts = Attempts.of(epoch);
+      attempts = EpochAttempts.of(epoch);
     }
   }
 
-  Attempts current() {
+  EpochAttempts current() {
     return attempts;
   }
 
   /** An attempt is under way. If it fails now the share is blamed, unless that is null. */
-  void running(Share onTrial) {
+  void running(PassScope onTrial) {
     lastFailure = null; // The JVM throws the same OutOfMemoryError again and again.
-    Attempts next = attempts.running(onTrial);
+    EpochAttempts next = attempts.running(onTrial);
     if (!next.equals(attempts)) {
       store(next);
     }
@@ -76,7 +76,7 @@ final class AttemptLog {
 
   /** There turned out to be nothing to do, so nothing is failing. */
   void idle() throws IOException, DeposedException {
-    Attempts none = Attempts.of(attempts.epoch());
+    EpochAttempts none = EpochAttempts.of(attempts.epoch());
     if (!attempts.equals(none)) {
       pointer.record(none);
       attempts = none;
@@ -100,7 +100,7 @@ final class AttemptLog {
   }
 
   /** An epoch does not fail for want of this record. */
-  private void store(Attempts next) {
+  private void store(EpochAttempts next) {
     attempts = next;
     try {
       pointer.record(next);

@@ -2,16 +2,17 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import coref.distributor.disk.Collector;
-import coref.distributor.rebuild.Rebuilder;
+import coref.distributor.disk.GarbageCollector;
+import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.inference.context.InferenceSettings;
 import coref.model.mentions.BadInputException;
 import coref.store.Storage;
 import coref.store.log.Cut;
-import coref.store.snapshot.Damage;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.Site;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -31,7 +32,7 @@ public final class EpochLoop implements AutoCloseable {
   private static final int MOST_DOUBLINGS = 5;
 
   /** Readies the serving copies for a snapshot that is about to be published. */
-  public interface Loader {
+  public interface SnapshotLoader {
     /**
      * Returns once a serving copy of each shard has its segments. The snapshot may never be
      * published, and another with the same epoch may follow.
@@ -52,7 +53,7 @@ public final class EpochLoop implements AutoCloseable {
       Duration retention,
       Duration idlePoll,
       Duration burstWindow,
-      coref.inference.context.Settings search,
+      InferenceSettings search,
       Duration idleDelay) {
     /** The idle delay of a service, as {@link #parseIdleDelay} takes it. */
     public static final String DEFAULT_IDLE_DELAY = "30";
@@ -62,7 +63,7 @@ public final class EpochLoop implements AutoCloseable {
 
     /** With the standard search, and no idle search. */
     public Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
-      this(retention, idlePoll, burstWindow, coref.inference.context.Settings.STANDARD, null);
+      this(retention, idlePoll, burstWindow, InferenceSettings.STANDARD, null);
     }
 
     /** From a number of seconds, or null from "off". */
@@ -81,25 +82,29 @@ public final class EpochLoop implements AutoCloseable {
    * @param backlog the mentions of the epoch under way, or 0
    * @param lastError why the last attempt failed, or null if it did not
    */
-  public record Status(long backlog, int failuresInARow, String lastError) {
-    static final Status IDLE = new Status(0, 0, null);
+  public record LoopStatus(long backlog, int failuresInARow, String lastError) {
+    static final LoopStatus IDLE = new LoopStatus(0, 0, null);
   }
 
   private final Storage storage;
   private final EpochBuilder builder;
-  private final Rebuilder rebuilder;
-  private final Loader loader;
+  private final SnapshotRebuilder rebuilder;
+  private final SnapshotLoader loader;
   private final Settings settings;
-  private final Bursts bursts;
+  private final CutDebouncer bursts;
   private final AttemptLog attempts;
-  private final RetrySchedule retries;
-  private final IdleScheduler idle;
+  private final QuarantineRetrySchedule retries;
+  private final IdleSearchScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
-  private volatile Status status = Status.IDLE;
+  private volatile LoopStatus status = LoopStatus.IDLE;
 
-  public EpochLoop(Site site, EpochWorkers.Factory workers, Loader loader, Settings settings) {
+  public EpochLoop(
+      TaskEnvironment site,
+      EpochWorkers.Factory workers,
+      SnapshotLoader loader,
+      Settings settings) {
     this(
         site.storage(),
         new EpochBuilder(
@@ -111,17 +116,18 @@ public final class EpochLoop implements AutoCloseable {
         settings);
   }
 
-  EpochLoop(Storage storage, EpochBuilder builder, Loader loader, Settings settings) {
+  EpochLoop(Storage storage, EpochBuilder builder, SnapshotLoader loader, Settings settings) {
     this.storage = storage;
     this.builder = builder;
     this.rebuilder = builder.rebuilder();
     this.loader = loader;
     this.settings = settings;
     this.attempts = builder.attempts();
-    this.retries = new RetrySchedule(storage.pointer(), System::nanoTime);
-    this.bursts = new Bursts(storage.log(), settings.burstWindow(), settings.search());
+    this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
+    this.bursts = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
-        new IdleScheduler(storage.pointer(), builder, settings.idleDelay(), settings.search());
+        new IdleSearchScheduler(
+            storage.pointer(), builder, settings.idleDelay(), settings.search());
   }
 
   /**
@@ -133,14 +139,15 @@ public final class EpochLoop implements AutoCloseable {
     synchronized (this) {
       runner = Thread.currentThread();
     }
-    try (Collector collector = new Collector(storage, settings.retention(), System::nanoTime);
-        DamageMonitor monitor = new DamageMonitor(storage)) {
+    try (GarbageCollector collector =
+            new GarbageCollector(storage, settings.retention(), System::nanoTime);
+        DataLossMonitor monitor = new DataLossMonitor(storage)) {
       collector.start();
       monitor.start();
       while (!closed) {
         try {
           boolean worked = advance(collector, monitor);
-          status = Status.IDLE;
+          status = LoopStatus.IDLE;
           if (!worked) {
             awaitWakeUp();
           }
@@ -163,7 +170,7 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /** Publishes one epoch, or else searches an idle slice. Returns false if it did neither. */
-  private boolean advance(Collector collector, DamageMonitor monitor)
+  private boolean advance(GarbageCollector collector, DataLossMonitor monitor)
       throws IOException, DeposedException, InterruptedException {
     if (idle.takeFailure() || status.failuresInARow > 0) {
       discardAttempts(collector);
@@ -171,14 +178,14 @@ public final class EpochLoop implements AutoCloseable {
     Manifest published = storage.pointer().latest();
     collector.saw(published);
     attempts.follow(published.epoch() + 1);
-    Damage damage = monitor.saw(published);
+    DataLoss damage = monitor.saw(published);
     if (!damage.irreplaceable().isEmpty() && !storage.pointer().consent().covers(damage)) {
       attempts.blocked("LostLedgers", damage.advice());
       return false;
     }
     Cut cut = storage.log().cut(published.cut());
-    boolean mentionsWait = !LogSource.between(published.cut(), cut).isEmpty();
-    Optional<Rebuilder.Job> rebuild =
+    boolean mentionsWait = !LogMentionInput.between(published.cut(), cut).isEmpty();
+    Optional<SnapshotRebuilder.RebuildJob> rebuild =
         damage.ledgers().isEmpty()
             ? rebuilder.jobFor(published, mentionsWait)
             : Optional.of(() -> builder.salvager().salvage(published, damage));
@@ -191,7 +198,7 @@ public final class EpochLoop implements AutoCloseable {
         && refitRequests == published.refitRequests()) {
       bursts.idle();
       attempts.idle();
-      status = Status.IDLE;
+      status = LoopStatus.IDLE;
       return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
     }
     attempts.running(null);
@@ -202,7 +209,7 @@ public final class EpochLoop implements AutoCloseable {
     cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
     long expectedCorpus =
         bursts.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
-    status = new Status(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
+    status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests, expectedCorpus);
     loadAndPublish(next);
@@ -212,7 +219,7 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   private boolean isWorkWaiting(Manifest published) throws IOException {
-    return !LogSource.between(published.cut(), storage.log().cut(published.cut())).isEmpty()
+    return !LogMentionInput.between(published.cut(), storage.log().cut(published.cut())).isEmpty()
         || storage.pointer().refitRequests() > published.refitRequests();
   }
 
@@ -254,7 +261,7 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  private static void discardAttempts(Collector collector) throws DeposedException {
+  private static void discardAttempts(GarbageCollector collector) throws DeposedException {
     try {
       collector.discardAttempts();
     } catch (IOException e) {
@@ -264,7 +271,7 @@ public final class EpochLoop implements AutoCloseable {
 
   private void pauseAfter(Throwable failure) throws InterruptedException {
     attempts.failed(failure);
-    status = new Status(status.backlog, status.failuresInARow + 1, failure.toString());
+    status = new LoopStatus(status.backlog, status.failuresInARow + 1, failure.toString());
     Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
   }
 
@@ -274,7 +281,7 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  public Status status() {
+  public LoopStatus status() {
     return status;
   }
 

@@ -1,9 +1,9 @@
 package coref.distributor;
 
-import coref.inference.context.Settings;
-import coref.inference.stages.admission.Source;
+import coref.inference.context.InferenceSettings;
+import coref.inference.stages.admission.MentionInput;
 import coref.store.log.NamePartitioner;
-import coref.store.snapshot.Share;
+import coref.store.snapshot.PassScope;
 
 /**
  * Which of a cut's mentions each pass of an epoch takes.
@@ -14,7 +14,7 @@ import coref.store.snapshot.Share;
  *
  * @param sampleFirst whether the first pass has to be of all names, since it may fit a model
  */
-record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
+record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
   private static final int MIN_PASSES_BY_NAME = 4;
 
   /** An epoch that doubles the corpus does not attach, and sends so much less for a mention. */
@@ -24,7 +24,8 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
    * @param held how many mentions the corpus has
    * @param refits whether the epoch begins with a fit, whatever the corpus
    */
-  static PassPlan of(LogSource cut, long held, boolean refits, Settings search, int shards) {
+  static PassPlan of(
+      LogMentionInput cut, long held, boolean refits, InferenceSettings search, int shards) {
     boolean sampleFirst = refits || !search.isFull(held, shards);
     long mentions = cut.mentions();
     int larger = search.passes((long) (mentions / UNATTACHED_PASS), shards);
@@ -34,22 +35,22 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
   }
 
   /** Few entries would make uneven passes. */
-  private static boolean goesByName(LogSource cut, int passes) {
+  private static boolean goesByName(LogMentionInput cut, int passes) {
     return passes >= MIN_PASSES_BY_NAME
         && cut.entries() >= (long) passes * NamePartitioner.PARTITIONS;
   }
 
   /** Whether the share leaves out some names. No model may be fitted until all have been read. */
-  boolean isByName(Share share) {
+  boolean isByName(PassScope share) {
     return isPlanned(share) && !(sampleFirst && share.index() % passes == 0);
   }
 
   /** Those that the share's index selects, whatever their keys. */
-  Source mentionsOf(Share share) {
+  MentionInput mentionsOf(PassScope share) {
     if (!isPlanned(share)) {
       return share.every() == 1 ? cut : cut.share(share.index(), share.every());
     }
-    Source pass = pass((int) (share.index() % passes));
+    MentionInput pass = pass((int) (share.index() % passes));
     // A share that was halved is a part of its pass.
     return share.every() == passes
         ? pass
@@ -60,7 +61,7 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
    * What the first share leaves to the later passes, for a fit to the whole cut; null if the passes
    * do not go by name. After a halved share it errs on the side of no name being left out.
    */
-  Source unreadAfter(Share first) {
+  MentionInput unreadAfter(PassScope first) {
     if (!isPlanned(first)) {
       return null;
     }
@@ -70,11 +71,11 @@ record PassPlan(LogSource cut, int passes, boolean sampleFirst) {
     return first.every() == passes ? cut.byName(1, passes, passes) : cut;
   }
 
-  private boolean isPlanned(Share share) {
+  private boolean isPlanned(PassScope share) {
     return goesByName(cut, passes) && share.every() > 1;
   }
 
-  private Source pass(int index) {
+  private MentionInput pass(int index) {
     if (!sampleFirst) {
       return cut.byName(index, passes);
     }

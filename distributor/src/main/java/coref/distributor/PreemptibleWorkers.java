@@ -2,11 +2,11 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
-import coref.store.Pools;
+import coref.store.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
@@ -19,11 +19,11 @@ import java.util.concurrent.TimeoutException;
  * Workers that give a stage up as soon as more urgent work comes. The stage is driven from another
  * thread, so that the interrupt which cancels its tasks cannot reach the log or the epoch pointer.
  */
-record PreemptibleWorkers(Workers workers, Urgency urgency) implements Workers {
+record PreemptibleWorkers(Workers workers, PreemptionSignal urgency) implements Workers {
   private static final long POLL_MILLIS = 200;
 
   /** Says whether more urgent work is waiting. */
-  interface Urgency {
+  interface PreemptionSignal {
     boolean isWorkWaiting() throws IOException;
   }
 
@@ -38,15 +38,15 @@ record PreemptibleWorkers(Workers workers, Urgency urgency) implements Workers {
   }
 
   @Override
-  public Tally run(Stage stage) {
-    FutureTask<Tally> task = new FutureTask<>(() -> workers.run(stage));
+  public Counters run(Stage stage) {
+    FutureTask<Counters> task = new FutureTask<>(() -> workers.run(stage));
     Semaphore ended = new Semaphore(0);
     Runnable drive =
         () -> {
           task.run();
           ended.release();
         };
-    Pools.daemons("idle-search").newThread(drive).start();
+    ThreadPools.daemons("idle-search").newThread(drive).start();
     try {
       while (!urgency.isWorkWaiting()) {
         try {

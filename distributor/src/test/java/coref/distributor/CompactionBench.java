@@ -1,11 +1,11 @@
 package coref.distributor;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.model.codec.Hashes;
-import coref.store.Blobs;
+import coref.store.BlobStore;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
@@ -14,7 +14,7 @@ import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.WriteSegments;
+import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,26 +35,26 @@ final class CompactionBench {
   private static final Table KEPT = new Table(0, "kept", Table.Kind.PACKED);
   private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
 
-  private final LocalSite local;
-  private final Compactor.Limits limits;
+  private final LocalTestEnvironment local;
+  private final Compactor.CompactionLimits limits;
   private final Random random = new Random(1);
   private Manifest manifest = Manifest.empty(1, 0);
   private int mentions;
 
-  private CompactionBench(LocalSite local, Compactor.Limits limits) {
+  private CompactionBench(LocalTestEnvironment local, Compactor.CompactionLimits limits) {
     this.local = local;
     this.limits = limits;
   }
 
   public static void main(String[] args) throws IOException {
-    Compactor.Limits usual = Compactor.Limits.DEFAULT;
-    Compactor.Limits limits =
-        new Compactor.Limits(
+    Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
+    Compactor.CompactionLimits limits =
+        new Compactor.CompactionLimits(
             usual.youngBytes() / SCALE,
             usual.fileBytes() / SCALE,
             Double.parseDouble(args[1]),
             Double.parseDouble(args[2]));
-    try (LocalSite local = new LocalSite(Path.of(args[0]), 1)) {
+    try (LocalTestEnvironment local = new LocalTestEnvironment(Path.of(args[0]), 1)) {
       CompactionBench bench = new CompactionBench(local, limits);
       int divisor = SCALE * Integer.parseInt(args[3]);
       bench.phase("base", 15, 200_000 / divisor);
@@ -92,7 +92,7 @@ final class CompactionBench {
         depth += layers;
         deepest = Math.max(deepest, layers);
       }
-      for (Blobs.Listed blob : local.storage.blobs().list()) {
+      for (BlobStore.ListedBlob blob : local.storage.blobs().list()) {
         if (!files.containsKey(blob.id())) {
           local.storage.blobs().delete(blob.id());
         }
@@ -118,16 +118,17 @@ final class CompactionBench {
   private long epoch(int count) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       workers.run((shard, mail, tally) -> add(shard, count));
-      Tally tally = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
+      Counters tally = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
       manifest =
           new Manifest(
               manifest.epoch() + 1,
               0,
               Cut.EMPTY,
-              Resolution.EMPTY,
-              WriteSegments.stacks(tally),
+              ResolutionState.EMPTY,
+              WriteSegmentsStage.stacks(tally),
               EpochReport.NONE);
-      return tally.get(WriteSegments.DELTA_BYTES) + tally.get(WriteSegments.COMPACTED_BYTES);
+      return tally.get(WriteSegmentsStage.DELTA_BYTES)
+          + tally.get(WriteSegmentsStage.COMPACTED_BYTES);
     }
   }
 

@@ -2,13 +2,13 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 
-import coref.distributor.disk.Collector;
-import coref.inference.context.Settings;
+import coref.distributor.disk.GarbageCollector;
+import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Table;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionFiles;
-import coref.store.log.Batch;
 import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -30,30 +30,30 @@ import java.util.Map;
  * <p>Arguments: the store's folder, the most mentions in an epoch, and files.
  */
 final class DayBench {
-  private final LocalSite local;
+  private final LocalTestEnvironment local;
   private final IngestLog.Appender appender;
   private final EpochBuilder builder;
-  private final Collector collector;
+  private final GarbageCollector collector;
   private final Map<String, Long> millis = new LinkedHashMap<>();
   private Manifest manifest;
   private long hours;
   private long written;
 
-  private DayBench(LocalSite local) throws IOException {
+  private DayBench(LocalTestEnvironment local) throws IOException {
     this.local = local;
     appender = local.storage.log().appender();
     builder =
         new EpochBuilder(
             local.site,
             local.workers,
-            Settings.STANDARD,
-            models -> EpochBuilder.inference(models, Settings.STANDARD));
-    collector = new Collector(local.storage, Duration.ZERO, () -> HOURS.toNanos(hours));
+            InferenceSettings.STANDARD,
+            models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
+    collector = new GarbageCollector(local.storage, Duration.ZERO, () -> HOURS.toNanos(hours));
     manifest = local.storage.pointer().latest();
   }
 
   public static void main(String[] args) throws IOException, DeposedException {
-    try (LocalSite local = new LocalSite(Path.of(args[0]), 2)) {
+    try (LocalTestEnvironment local = new LocalTestEnvironment(Path.of(args[0]), 2)) {
       DayBench bench = new DayBench(local);
       for (String file : List.of(args).subList(2, args.length)) {
         bench.take(Path.of(file), Integer.parseInt(args[1]));
@@ -68,8 +68,8 @@ final class DayBench {
     millis.clear();
     written = 0;
     for (int from = 0; from < mentions.size(); from += perEpoch) {
-      for (Batch batch :
-          Batch.of(mentions.subList(from, Math.min(mentions.size(), from + perEpoch)))) {
+      for (LogEntry batch :
+          LogEntry.of(mentions.subList(from, Math.min(mentions.size(), from + perEpoch)))) {
         appender.append(batch).join();
       }
       publish();

@@ -3,19 +3,19 @@ package coref.distributor;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.context.RefitRoom;
-import coref.inference.context.Settings;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.Table;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Tables;
-import coref.inference.stages.decisions.Ruling;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
-import coref.model.factors.Ties;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.ChangeFeed;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityChange;
-import coref.store.log.Batch;
+import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -40,20 +40,21 @@ final class EpochBuilderTest {
   private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
 
   @TempDir Path folder;
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private EpochBuilder builder;
   private Manifest snapshot;
   private long passes;
 
   @BeforeEach
   void open() throws IOException {
-    local = new LocalSite(folder, 4);
+    local = new LocalTestEnvironment(folder, 4);
     snapshot = local.storage.pointer().latest();
     limitTasksTo(1_000_000);
   }
 
   private void limitTasksTo(long bytes) {
-    Settings search = Settings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
+    InferenceSettings search =
+        InferenceSettings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
     builder =
         new EpochBuilder(
             local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
@@ -92,7 +93,7 @@ final class EpochBuilderTest {
     List<String> before = entitiesOf(alone);
     assertThat(before).doesNotHaveDuplicates();
 
-    Settings search = Settings.STANDARD.withFullMentions(10);
+    InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(10);
     builder =
         new EpochBuilder(
             local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
@@ -104,8 +105,8 @@ final class EpochBuilderTest {
 
   @Test
   void onlyTheLastPassTakesAStepOfARefit() throws IOException {
-    Settings search = Settings.STANDARD.withFullMentions(10);
-    List<RefitRoom> rooms = new ArrayList<>();
+    InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(10);
+    List<RefitDiskSpace> rooms = new ArrayList<>();
     builder =
         new EpochBuilder(
             local.site,
@@ -118,7 +119,7 @@ final class EpochBuilderTest {
                       .resolve(workers, epoch, pass, previous, source, refit);
                 });
     build(80, i -> company("m" + i, i, 0));
-    assertThat(rooms).containsExactly(RefitRoom.NOT_YET, RefitRoom.ENOUGH);
+    assertThat(rooms).containsExactly(RefitDiskSpace.NOT_YET, RefitDiskSpace.ENOUGH);
   }
 
   /** The other mentions double the corpus, which calls for a refit, only in a late pass. */
@@ -128,7 +129,7 @@ final class EpochBuilderTest {
     build(4 * alone, i -> company("m" + i, i < alone ? 1000 + i : i % alone, 0));
     List<String> before = entitiesOf(alone);
 
-    Settings search = Settings.STANDARD.withFullMentions(10);
+    InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(10);
     builder =
         new EpochBuilder(
             local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
@@ -199,13 +200,16 @@ final class EpochBuilderTest {
     limitTasksTo(50_000);
     for (int ticket = 1; ticket <= 15; ticket++) {
       Decision decision = new Decision(Decision.Kind.SAME, "m11", "m" + ticket % 10);
-      Ruling ruling = new Ruling(decision, ticket > 10, new Ruling.Signature(ticket, 0, "", ""));
-      local.storage.log().appender().append(Batch.of(ruling)).join();
+      DecisionEvent ruling =
+          new DecisionEvent(
+              decision, ticket > 10, new DecisionEvent.Attribution(ticket, 0, "", ""));
+      local.storage.log().appender().append(LogEntry.of(ruling)).join();
     }
     build(0, i -> null);
     assertThat(passes).isGreaterThan(4);
     assertThat(snapshot.resolution().decisions()).isEqualTo(5);
-    assertThat(Math.round((double) snapshot.resolution().score() / Ties.WEIGHT)).isEqualTo(5);
+    assertThat(Math.round((double) snapshot.resolution().score() / ConstraintFactor.WEIGHT))
+        .isEqualTo(5);
   }
 
   @Test
@@ -222,8 +226,9 @@ final class EpochBuilderTest {
     limitTasksTo(4_500_000); // The entity takes about a seventh of that.
     for (int ticket = 1; ticket <= 20; ticket++) {
       Decision decision = new Decision(Decision.Kind.SAME, "m0", "m" + ticket);
-      Ruling ruling = new Ruling(decision, false, new Ruling.Signature(ticket, 0, "", ""));
-      local.storage.log().appender().append(Batch.of(ruling)).join();
+      DecisionEvent ruling =
+          new DecisionEvent(decision, false, new DecisionEvent.Attribution(ticket, 0, "", ""));
+      local.storage.log().appender().append(LogEntry.of(ruling)).join();
     }
     build(0, i -> null);
     assertThat(snapshot.resolution().decisions()).isEqualTo(20);
@@ -235,7 +240,7 @@ final class EpochBuilderTest {
   }
 
   private void build(int count, IntFunction<Mention> mentions) throws IOException {
-    for (Batch batch : Batch.of(IntStream.range(0, count).mapToObj(mentions).toList())) {
+    for (LogEntry batch : LogEntry.of(IntStream.range(0, count).mapToObj(mentions).toList())) {
       local.storage.log().appender().append(batch).join();
     }
     snapshot = builder.build(snapshot, local.storage.log().cut(snapshot.cut()), 0);
@@ -249,7 +254,7 @@ final class EpochBuilderTest {
 
   private List<Mention> resolved() throws IOException {
     List<Mention> mentions = new ArrayList<>();
-    scan(Tables.MENTIONS, row -> mentions.add(Lookup.mentionOf(row)));
+    scan(InferenceTables.MENTIONS, row -> mentions.add(ShardLookup.mentionOf(row)));
     return mentions;
   }
 

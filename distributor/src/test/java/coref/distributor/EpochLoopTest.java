@@ -4,27 +4,27 @@ import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.distributor.disk.Collector;
-import coref.inference.Distributor;
+import coref.distributor.disk.GarbageCollector;
+import coref.inference.EpochResolver;
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.stages.admission.Source;
-import coref.query.index.Pass;
-import coref.store.Blobs;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.query.index.PassPosition;
+import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.lsm.ShardView;
-import coref.store.snapshot.Attempts;
+import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
-import coref.store.snapshot.Family;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +56,7 @@ final class EpochLoopTest {
       new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2), Duration.ZERO);
 
   @TempDir Path folder;
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private EpochLoop loop;
   private FutureTask<Void> running;
   private final List<Boolean> refits = new CopyOnWriteArrayList<>();
@@ -64,16 +64,16 @@ final class EpochLoopTest {
   private final AtomicInteger unsettledEpochs = new AtomicInteger();
 
   /** Stands between the loop and the real publish. */
-  private interface Publisher {
+  private interface PublishInterceptor {
     void publish(Manifest next) throws IOException, DeposedException;
   }
 
   private volatile boolean deposed;
-  private volatile Publisher publisher = next -> pointer().publish(next);
+  private volatile PublishInterceptor publisher = next -> pointer().publish(next);
 
   @BeforeEach
   void open() throws IOException {
-    local = new LocalSite(folder, 3);
+    local = new LocalTestEnvironment(folder, 3);
   }
 
   @AfterEach
@@ -88,16 +88,21 @@ final class EpochLoopTest {
     return local.storage.pointer();
   }
 
-  private Distributor.Outcome storeIds(
-      Workers workers, long epoch, Pass pass, Resolution previous, Source source, boolean refit) {
+  private EpochResolver.Result storeIds(
+      Workers workers,
+      long epoch,
+      PassPosition pass,
+      ResolutionState previous,
+      MentionInput source,
+      boolean refit) {
     refits.add(refit);
     workers.run(
         (shard, mail, tally) ->
             source.read(
                 shard.index(),
                 shard.sharding().shards(),
-                mention -> mail.post(0, Lookup.keyOf(mention.id())).string(mention.id())));
-    Tally totals =
+                mention -> mail.post(0, ShardLookup.keyOf(mention.id())).string(mention.id())));
+    Counters totals =
         workers.run(
             (shard, mail, tally) ->
                 mail.each(
@@ -108,8 +113,8 @@ final class EpochLoopTest {
                       tally.add("read", 1);
                     }));
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
-    Resolution next =
-        new Resolution(
+    ResolutionState next =
+        new ResolutionState(
             0,
             previous.mentions() + totals.get("read"),
             0,
@@ -124,7 +129,7 @@ final class EpochLoopTest {
             0,
             0,
             null);
-    return new Distributor.Outcome(next, totals, List.of());
+    return new EpochResolver.Result(next, totals, List.of());
   }
 
   private EpochBuilder builder() {
@@ -148,14 +153,14 @@ final class EpochLoopTest {
                   idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
-    record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
+    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
       @Override
       public void close() {}
     }
     return new Parts(local.storage.log(), local.storage.blobs(), watched);
   }
 
-  private void start(EpochLoop.Loader loader) {
+  private void start(EpochLoop.SnapshotLoader loader) {
     loop = new EpochLoop(watchedStorage(), builder(), loader, SETTINGS);
     running =
         new FutureTask<>(
@@ -273,10 +278,10 @@ final class EpochLoopTest {
   @Test
   void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
     append("a");
-    pointer().record(Attempts.of(1).failed("IOException", "no room", 1).running(null));
+    pointer().record(EpochAttempts.of(1).failed("IOException", "no room", 1).running(null));
     local.close();
     open();
-    List<Attempts> seen = new CopyOnWriteArrayList<>();
+    List<EpochAttempts> seen = new CopyOnWriteArrayList<>();
     start(candidate -> seen.add(pointer().attempts()));
     Manifest published = awaitIdle();
     assertThat(seen.get(0).failures()).isEqualTo(2);
@@ -334,18 +339,25 @@ final class EpochLoopTest {
   void aDeposedDistributorDoesNotDiscardItsSuccessorsAttempt() throws Exception {
     Manifest successors = build("a");
     deposed = true;
-    Collector collector = new Collector(watchedStorage(), Duration.ZERO, System::nanoTime);
+    GarbageCollector collector =
+        new GarbageCollector(watchedStorage(), Duration.ZERO, System::nanoTime);
     assertThatThrownBy(collector::discardAttempts).isInstanceOf(DeposedException.class);
     assertThat(storedBlobs()).isEqualTo(blobsOf(successors));
   }
 
   @Test
   void theUploadsOfARestoreOutlastFailedAttemptsAndGoOnceTheServiceIsNotEmpty() throws Exception {
-    long upload = local.storage.blobs().write(new byte[1], Blobs.STAGED);
-    Collector collector = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    long upload = local.storage.blobs().write(new byte[1], BlobStore.STAGED);
+    GarbageCollector collector =
+        new GarbageCollector(local.storage, Duration.ZERO, System::nanoTime);
     Manifest empty =
         new Manifest(
-            1, 0, Cut.EMPTY, Resolution.EMPTY, pointer().latest().segments(), EpochReport.NONE);
+            1,
+            0,
+            Cut.EMPTY,
+            ResolutionState.EMPTY,
+            pointer().latest().segments(),
+            EpochReport.NONE);
     pointer().publish(empty);
     collector.saw(empty);
     collector.discardAttempts();
@@ -358,7 +370,9 @@ final class EpochLoopTest {
   }
 
   private Set<Long> storedBlobs() throws IOException {
-    return local.storage.blobs().list().stream().map(Blobs.Listed::id).collect(Collectors.toSet());
+    return local.storage.blobs().list().stream()
+        .map(BlobStore.ListedBlob::id)
+        .collect(Collectors.toSet());
   }
 
   private static Set<Long> blobsOf(Manifest... manifests) {
@@ -378,7 +392,8 @@ final class EpochLoopTest {
   @Test
   void aSnapshotIsKeptForTheRetentionAfterTheNextAndThenCollected() throws Exception {
     AtomicLong clock = new AtomicLong(-500);
-    Collector collector = new Collector(local.storage, Duration.ofNanos(100), clock::get);
+    GarbageCollector collector =
+        new GarbageCollector(local.storage, Duration.ofNanos(100), clock::get);
     for (int i = 0; i < 3; i++) {
       collector.saw(publish("same"));
     }
@@ -406,12 +421,12 @@ final class EpochLoopTest {
   private Manifest publishFiles(long bytes) throws Exception {
     long epoch = pointer().latest().epoch() + 1;
     List<Segment> stack = new ArrayList<>();
-    for (Family family : List.of(Family.RECORD, Family.DIRECTORY)) {
+    for (TableFamily family : List.of(TableFamily.RECORD, TableFamily.DIRECTORY)) {
       long blob = local.storage.blobs().put(Files.createTempFile(folder, "blob", ""), epoch);
       stack.add(new Segment(family, blob, bytes, 0, 0, Long.MAX_VALUE));
     }
     Manifest next =
-        new Manifest(epoch, 0, Cut.EMPTY, Resolution.EMPTY, List.of(stack), EpochReport.NONE);
+        new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, List.of(stack), EpochReport.NONE);
     pointer().publish(next);
     return next;
   }
@@ -419,13 +434,14 @@ final class EpochLoopTest {
   @Test
   void oldSnapshotsKeepTheirRecordAndOnlySoMuchOfTheRest() throws Exception {
     AtomicLong clock = new AtomicLong();
-    Collector collector = new Collector(local.storage, Duration.ofHours(1), clock::get);
+    GarbageCollector collector =
+        new GarbageCollector(local.storage, Duration.ofHours(1), clock::get);
     Manifest[] epochs = new Manifest[4];
     for (int i = 0; i < epochs.length; i++) {
-      epochs[i] = publishFiles(Collector.SPARE_BYTES_PER_SHARD / 2);
+      epochs[i] = publishFiles(GarbageCollector.SPARE_BYTES_PER_SHARD / 2);
       collector.saw(epochs[i]);
     }
-    clock.set(Collector.WHOLE_FOR.toNanos() - 1);
+    clock.set(GarbageCollector.WHOLE_FOR.toNanos() - 1);
     collector.collect();
     assertThat(storedBlobs()).isEqualTo(blobsOf(epochs));
 
@@ -439,7 +455,7 @@ final class EpochLoopTest {
 
   @Test
   void aCollectorThatSleptThroughItsRivalsEpochsDeletesNothingOfTheirs() throws Exception {
-    Collector sleeper = new Collector(local.storage, Duration.ZERO, System::nanoTime);
+    GarbageCollector sleeper = new GarbageCollector(local.storage, Duration.ZERO, System::nanoTime);
     sleeper.saw(publish("a", "b", "c", "d", "e", "f"));
     publish("g");
     Manifest latest = publish("h");

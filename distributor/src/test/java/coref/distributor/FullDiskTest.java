@@ -2,29 +2,29 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.distributor.disk.Collector;
-import coref.distributor.disk.Rations;
-import coref.inference.context.Settings;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Resolution.Phase;
-import coref.inference.schema.Tables;
+import coref.distributor.disk.DiskBudget;
+import coref.distributor.disk.GarbageCollector;
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ShardLookup;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
-import coref.store.Blobs;
+import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
-import coref.store.log.Batch;
 import coref.store.log.IngestLog;
-import coref.store.lsm.SegmentFolder;
+import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
-import coref.store.worker.PoolWorkers;
-import coref.store.worker.Site;
-import coref.store.worker.StoredModels;
+import coref.store.worker.BlobModelStore;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,12 +50,12 @@ final class FullDiskTest {
   private static final long AMPLE = 1L << 40;
 
   @TempDir Path folder;
-  private final Disk disk = new Disk();
+  private final LimitedBlobStore disk = new LimitedBlobStore();
   private Storage files;
-  private Site site;
-  private PoolWorkers workers;
+  private TaskEnvironment site;
+  private ThreadPoolWorkers workers;
   private EpochBuilder builder;
-  private Collector collector;
+  private GarbageCollector collector;
   private Manifest snapshot;
   private long now;
   private int sent;
@@ -63,24 +63,26 @@ final class FullDiskTest {
   @BeforeEach
   void beginARefit() throws Exception {
     files = LocalStorage.open(folder, 2);
-    record Parts(IngestLog log, Blobs blobs, EpochPointer pointer) implements Storage {
+    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
       @Override
       public void close() {}
     }
     Storage storage = new Parts(files.log(), disk, files.pointer());
-    site = new Site(storage, new SegmentFolder(folder.resolve("segments"), disk, disk::reported));
-    workers = new PoolWorkers(site, 2);
-    Settings search = Settings.STANDARD.withSliceMentions(BASE / 6);
+    site =
+        new TaskEnvironment(
+            storage, new SegmentCache(folder.resolve("segments"), disk, disk::reported));
+    workers = new ThreadPoolWorkers(site, 2);
+    InferenceSettings search = InferenceSettings.STANDARD.withSliceMentions(BASE / 6);
     builder =
         new EpochBuilder(
             site, workers, search, models -> EpochBuilder.inference(models, search), () -> now);
-    collector = new Collector(storage, Duration.ZERO, () -> now);
+    collector = new GarbageCollector(storage, Duration.ZERO, () -> now);
     snapshot = files.pointer().latest();
     send(BASE);
     publish();
     files.pointer().requestRefit();
     publish();
-    assertThat(resolution().refit().phase()).isEqualTo(Phase.RESCORING);
+    assertThat(resolution().refit().phase()).isEqualTo(RefitPhase.RESCORING);
   }
 
   @AfterEach
@@ -92,7 +94,7 @@ final class FullDiskTest {
 
   @Test
   void aDayGoesBeforeTheRefitWhichEndsOnceThereIsRoom() throws Exception {
-    Resolution before = resolution();
+    ResolutionState before = resolution();
     disk.leave(LITTLE);
     send(DAY);
     assertThat(publish()).as("attempts").isOne();
@@ -115,11 +117,11 @@ final class FullDiskTest {
 
   @Test
   void aRefitThatGetsNoRoomIsGivenUpAndItsTablesAreFreed() throws Exception {
-    Resolution before = resolution();
+    ResolutionState before = resolution();
     disk.leave(LITTLE);
     send(DAY);
     publish();
-    now += Rations.PATIENCE.toNanos();
+    now += DiskBudget.PATIENCE.toNanos();
     assertThat(builder.isWorthAnEpoch(snapshot)).isTrue();
     publish();
     assertThat(resolution().settled()).isTrue();
@@ -130,20 +132,20 @@ final class FullDiskTest {
     // However long the disks have been full, the next refit gives compaction time to make room.
     disk.leave(LITTLE);
     publish();
-    now += Rations.PATIENCE.toNanos();
+    now += DiskBudget.PATIENCE.toNanos();
     files.pointer().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
   }
 
-  private Resolution resolution() {
+  private ResolutionState resolution() {
     return snapshot.resolution();
   }
 
   private void send(int count) throws IOException {
     List<Mention> mentions = IntStream.range(sent, sent + count).mapToObj(this::mention).toList();
     sent += count;
-    for (Batch batch : Batch.of(mentions)) {
+    for (LogEntry batch : LogEntry.of(mentions)) {
       files.log().appender().append(batch).join();
     }
   }
@@ -158,7 +160,7 @@ final class FullDiskTest {
 
   /** As the loop does. Returns the number of attempts. */
   private int publish() throws Exception {
-    now += Rations.COLLECTION.toNanos();
+    now += DiskBudget.COLLECTION.toNanos();
     for (int attempts = 1; ; attempts++) {
       try {
         snapshot =
@@ -176,17 +178,17 @@ final class FullDiskTest {
   }
 
   private void requireWholeAndExact() throws IOException {
-    Model model = StoredModels.load(disk, resolution().model().address());
+    Model model = BlobModelStore.load(disk, resolution().model().address());
     Map<Long, Summary> entities = new HashMap<>();
     for (List<Segment> stack : snapshot.segments()) {
       try (ShardView view = site.segments().open(stack)) {
-        Lookup lookup = new Lookup(view, Tables.of(resolution().generation()));
+        ShardLookup lookup = new ShardLookup(view, InferenceTables.of(resolution().generation()));
         view.scan(
-            Tables.MENTIONS,
+            InferenceTables.MENTIONS,
             (handle, row) -> {
               entities
                   .computeIfAbsent(lookup.assignment(handle).entity(), id -> model.empty())
-                  .add(model.summarize(Lookup.mentionOf(row)));
+                  .add(model.summarize(ShardLookup.mentionOf(row)));
               return true;
             });
       }
@@ -197,7 +199,7 @@ final class FullDiskTest {
   }
 
   /** Blobs up to a capacity. */
-  private final class Disk implements Blobs {
+  private final class LimitedBlobStore implements BlobStore {
     private final Map<Long, Long> sizes = new HashMap<>();
     private long capacity = AMPLE;
     volatile long overstated;
@@ -230,7 +232,7 @@ final class FullDiskTest {
     }
 
     @Override
-    public List<Listed> list() throws IOException {
+    public List<ListedBlob> list() throws IOException {
       return files.blobs().list();
     }
 

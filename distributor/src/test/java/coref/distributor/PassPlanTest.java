@@ -2,25 +2,25 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.KeyRange;
-import coref.inference.schema.Resolution.Phase;
-import coref.inference.schema.Resolution.Refit;
-import coref.inference.stages.decisions.Ruling;
-import coref.inference.stages.fitting.Fitting;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Decision;
 import coref.model.Model;
-import coref.model.Sample;
-import coref.model.SampleBySource;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
-import coref.store.log.Batch;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.log.NamePartitioner;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Share;
-import coref.store.worker.StoredModels;
+import coref.store.snapshot.PassScope;
+import coref.store.worker.BlobModelStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,17 +40,17 @@ final class PassPlanTest {
   private static final int REQUESTS = 6;
 
   /** Five passes take the requests. */
-  private static final Settings SEARCH = Settings.STANDARD.withFullMentions(100);
+  private static final InferenceSettings SEARCH = InferenceSettings.STANDARD.withFullMentions(100);
 
   @TempDir Path folder;
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private IngestLog.Appender log;
   private Manifest snapshot;
   private final List<String> sent = new ArrayList<>();
 
   @BeforeEach
   void open() throws IOException {
-    local = new LocalSite(folder, SHARDS);
+    local = new LocalTestEnvironment(folder, SHARDS);
     log = local.storage.log().appender();
     snapshot = local.storage.pointer().latest();
   }
@@ -65,18 +65,21 @@ final class PassPlanTest {
     for (int request = 0; request < 24; request++) {
       sendEachCompanyOnce();
       Decision decision = new Decision(Decision.Kind.SAME, "ruled" + request, "z");
-      log.append(Batch.of(new Ruling(decision, false, new Ruling.Signature(1, 0, "", "")))).join();
+      log.append(
+              LogEntry.of(
+                  new DecisionEvent(decision, false, new DecisionEvent.Attribution(1, 0, "", ""))))
+          .join();
       sent.add(decision.first());
     }
     sent.sort(null);
-    LogSource cut = LogSource.between(Cut.EMPTY, cut());
+    LogMentionInput cut = LogMentionInput.between(Cut.EMPTY, cut());
     for (int passes : new int[] {4, 7, 12, 16, 23}) {
       PassPlan plan = new PassPlan(cut, passes, passes % 2 == 1);
       List<String> read = new ArrayList<>();
       for (int pass = 0; pass < passes; pass++) {
-        Share share = new Share(Share.Kind.ORDINARY, KeyRange.ALL, pass, passes);
+        PassScope share = new PassScope(PassScope.Kind.ORDINARY, KeyRange.ALL, pass, passes);
         assertThat(plan.isByName(share)).isEqualTo(pass > 0 || !plan.sampleFirst());
-        for (Share taken : pass % 3 == 0 ? share.halves() : List.of(share)) {
+        for (PassScope taken : pass % 3 == 0 ? share.halves() : List.of(share)) {
           local.site.host(() -> read.addAll(idsOf(plan, taken)));
         }
       }
@@ -85,7 +88,7 @@ final class PassPlanTest {
     }
   }
 
-  private static List<String> idsOf(PassPlan plan, Share share) {
+  private static List<String> idsOf(PassPlan plan, PassScope share) {
     List<String> ids = new ArrayList<>();
     for (int part = 0; part < 3; part++) {
       plan.mentionsOf(share)
@@ -97,7 +100,7 @@ final class PassPlanTest {
   @Test
   void theMentionsOfOneNameMeetInOnePassAndTheModelIsFittedToTheWholeLoad() throws IOException {
     // The first request fills an epoch, and no more.
-    Settings search = SEARCH.withFullMentions(130);
+    InferenceSettings search = SEARCH.withFullMentions(130);
     EpochBuilder builder =
         new EpochBuilder(
             local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
@@ -114,14 +117,14 @@ final class PassPlanTest {
     assertThat(snapshot.resolution().model().version()).isEqualTo(modelOfAll());
     assertThat(snapshot.resolution().model().corpusSize()).isEqualTo(sent.size());
     assertThat(snapshot.resolution().refit()).isNull();
-    assertThat(snapshot.report().totals().get(Counts.OFFERS))
+    assertThat(snapshot.report().totals().get(CounterNames.OFFERS))
         .as("one for each company, where random passes make one for each mention")
         .isLessThan(2L * COMPANIES);
   }
 
   @Test
   void aRefitInTheFirstPassIsReviewedThereAndNotWithAllThatFollows() throws IOException {
-    List<Refit> refits = new ArrayList<>();
+    List<RefitProgress> refits = new ArrayList<>();
     EpochBuilder builder =
         new EpochBuilder(
             local.site,
@@ -143,7 +146,7 @@ final class PassPlanTest {
     assertThat(snapshot.resolution().generation()).isOne();
     assertThat(refits)
         .hasSizeGreaterThan(3)
-        .noneMatch(refit -> refit != null && refit.phase() == Phase.REVIEWING);
+        .noneMatch(refit -> refit != null && refit.phase() == RefitPhase.REVIEWING);
   }
 
   @Test
@@ -188,15 +191,16 @@ final class PassPlanTest {
   }
 
   private String modelOfAll() throws IOException {
-    Sample all = new Sample(1);
-    LogSource log = LogSource.between(Cut.EMPTY, snapshot.cut());
+    TrainingSample all = new TrainingSample(1);
+    LogMentionInput log = LogMentionInput.between(Cut.EMPTY, snapshot.cut());
     local.site.host(
         () -> {
           log.read(0, 1, all::offer);
           return null;
         });
-    Model used = StoredModels.load(local.storage.blobs(), snapshot.resolution().model().address());
-    return Fitting.fit(new SampleBySource(used.sources(), List.of(all))).version();
+    Model used =
+        BlobModelStore.load(local.storage.blobs(), snapshot.resolution().model().address());
+    return ModelFitter.fit(new TrainingSampleBySource(used.sources(), List.of(all))).version();
   }
 
   private Cut cut() throws IOException {

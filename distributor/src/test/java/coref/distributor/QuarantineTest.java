@@ -2,37 +2,37 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.context.Counts;
-import coref.inference.context.OverflowException;
-import coref.inference.context.Settings;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Quarantined;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
-import coref.inference.stages.decisions.Ruling;
-import coref.inference.stages.decisions.Tied;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
-import coref.query.results.Page;
 import coref.query.results.QuarantinedMention;
-import coref.store.log.Batch;
+import coref.query.results.ResultPage;
 import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochReport.StageReport;
-import coref.store.snapshot.Format;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.StoredModels;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class QuarantineTest {
   private static final ArithmeticException BUG = new ArithmeticException("a planted bug");
 
   @TempDir Path folder;
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private EpochPointer pointer;
   private EpochBuilder builder;
   private final Map<String, Mention> sent = new HashMap<>();
@@ -77,7 +77,7 @@ final class QuarantineTest {
   private boolean killsDistributor;
 
   /** Nothing in the product catches this, as nothing outlives the process. */
-  private static final class Death extends Error {
+  private static final class ProcessDeathError extends Error {
     private static final long serialVersionUID = 1L;
   }
 
@@ -90,7 +90,7 @@ final class QuarantineTest {
     }
 
     @Override
-    public Tally run(Stage stage) {
+    public Counters run(Stage stage) {
       beforeStage.accept(stage.name());
       if (!stage.name().contains(buggyStage)) {
         return real.run(stage);
@@ -99,16 +99,16 @@ final class QuarantineTest {
         return real.run(stage.then(bug));
       } catch (ArithmeticException e) {
         if (killsDistributor) {
-          throw new Death();
+          throw new ProcessDeathError();
         }
         throw e;
       }
     }
 
     private static void failOnPoison(Shard shard) {
-      Lookup lookup = new Lookup(shard, Tables.of(0));
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
       shard.scan(
-          Tables.CHANGES,
+          InferenceTables.CHANGES,
           (handle, row) -> {
             if (POISON.equals(lookup.evidence(handle).doc())) {
               throw BUG;
@@ -135,7 +135,7 @@ final class QuarantineTest {
 
   @BeforeEach
   void open() throws IOException {
-    local = new LocalSite(folder, 2);
+    local = new LocalTestEnvironment(folder, 2);
     pointer = local.storage.pointer();
     startDistributor();
   }
@@ -150,12 +150,13 @@ final class QuarantineTest {
         new EpochBuilder(
             local.site,
             (base, mentions) -> new PlantedWorkers(local.workers.begin(base, mentions)),
-            Settings.STANDARD,
-            models -> EpochBuilder.inference(models, Settings.STANDARD));
+            InferenceSettings.STANDARD,
+            models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Dispatch", "Gather", "Report"})
+  @ValueSource(
+      strings = {"SummarizeMentionsStage", "InitialClusteringStage", "EmitIndexDeltasStage"})
   void theMentionAtFaultIsQuarantinedAndJoinsItsEntityWhenTheBugIsMended(String stage)
       throws Exception {
     send(0, 60, id -> false);
@@ -169,7 +170,7 @@ final class QuarantineTest {
     assertThat(entityOf.get("m69")).isEqualTo(entityOf.get("m71"));
 
     pointer.requestRetry();
-    assertThat(publish().quarantine()).isEqualTo(new Resolution.Quarantine(1, 0, 1));
+    assertThat(publish().quarantine()).isEqualTo(new ResolutionState.QuarantineCounts(1, 0, 1));
     buggyStage = "none";
     pointer.requestRetry();
     publish();
@@ -179,7 +180,7 @@ final class QuarantineTest {
 
   @Test
   void aMentionThatKillsEachDistributorIsFoundByItsSuccessors() throws Exception {
-    buggyStage = "Gather";
+    buggyStage = "InitialClusteringStage";
     killsDistributor = true;
     send(0, 60, "m7"::equals);
     settle();
@@ -188,11 +189,12 @@ final class QuarantineTest {
 
   @Test
   void aMentionAtFaultIsFoundAlsoInTheEpochThatARestoreSkipsTo() throws Exception {
-    buggyStage = "Gather";
+    buggyStage = "InitialClusteringStage";
     send(0, 6, "m4"::equals);
     Manifest empty = pointer.latest();
     Provenance provenance =
-        new Provenance(Format.CURRENT, new Provenance.Restore("an export", empty.epoch(), 10, 0));
+        new Provenance(
+            FormatVersions.CURRENT, new Provenance.RestoreInfo("an export", empty.epoch(), 10, 0));
     Manifest restored =
         new Manifest(
             9, 0, empty.cut(), empty.resolution(), 0, empty.stacks(), empty.report(), provenance);
@@ -213,7 +215,7 @@ final class QuarantineTest {
   void withManyAtFaultTheEpochIsPublishedAndLaterOnesReleaseTheInnocent() throws Exception {
     send(0, 60, id -> false);
     publish();
-    buggyStage = "Dispatch";
+    buggyStage = "SummarizeMentionsStage";
     send(60, 180, id -> id.endsWith("0"));
     assertThat(publish().settled()).isFalse();
     assertThat(quarantine()).hasSizeGreaterThan(12);
@@ -221,7 +223,8 @@ final class QuarantineTest {
     assertThat(quarantine())
         .hasSize(12)
         .allMatch(
-            found -> found.id().endsWith("0") && found.reason().failedAt() != Quarantined.SUSPECT);
+            found ->
+                found.id().endsWith("0") && found.reason().failedAt() != QuarantineEntry.SUSPECT);
     for (int first = 60; first < 180; first += 30) {
       assertThat(entityOf.get("m" + (first + 1))).isEqualTo(entityOf.get("m" + (first + 2)));
     }
@@ -233,7 +236,7 @@ final class QuarantineTest {
     publish();
     decide("m1", "m30", 1);
     publish();
-    buggyStage = "Dispatch";
+    buggyStage = "SummarizeMentionsStage";
     send(List.of(mention(1, POISON, 1), mention(60, POISON, 0)));
     publish();
     decide("m60", "m40", 2);
@@ -252,8 +255,8 @@ final class QuarantineTest {
   void aRulingAtFaultQuarantinesItsMentions() throws Exception {
     send(0, 60, id -> false);
     publish();
-    buggyStage = "Regroup";
-    bug = (shard, mail, tally) -> failIf(tally.get(Counts.WORK) > 0);
+    buggyStage = "RegroupConstrainedStage";
+    bug = (shard, mail, tally) -> failIf(tally.get(CounterNames.WORK) > 0);
     decide("m1", "m30", 1);
     send(60, 90, id -> false);
     assertThat(publish().decisions()).isOne();
@@ -267,14 +270,14 @@ final class QuarantineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Read", "WriteSegments"})
+  @ValueSource(strings = {"ReadMentionsStage", "WriteSegmentsStage"})
   void anOutageQuarantinesNothingHoweverLongItLasts(String stage) throws Exception {
     send(0, 60, id -> false);
     publish();
     send(60, 61, id -> false);
     int[] failuresLeft = {30};
     beforeStage = name -> failIf(name.contains(stage) && failuresLeft[0]-- > 0);
-    Resolution after = publish();
+    ResolutionState after = publish();
     assertThat(failuresLeft[0]).isNegative();
     assertThat(after.quarantine().mentions()).isZero();
     assertThat(pointer.latest().report().totals()).containsEntry("passes", 1L);
@@ -283,8 +286,8 @@ final class QuarantineTest {
   @Test
   void aRefitThatKeepsFailingIsGivenUp() throws Exception {
     send(0, 60, id -> false);
-    Resolution before = publish();
-    beforeStage = stage -> failIf(stage.contains("Survey"));
+    ResolutionState before = publish();
+    beforeStage = stage -> failIf(stage.contains("CollectTrainingSampleStage"));
     send(60, 200, id -> false);
     assertThat(settle().model().version()).isEqualTo(before.model().version());
     assertThat(quarantine()).isEmpty();
@@ -296,8 +299,8 @@ final class QuarantineTest {
     publish();
     beforeStage =
         stage -> {
-          if (stage.contains("Survey")) {
-            throw new OverflowException("too much");
+          if (stage.contains("CollectTrainingSampleStage")) {
+            throw new ShardOverflowException("too much");
           }
         };
     send(60, 200, id -> false);
@@ -310,11 +313,11 @@ final class QuarantineTest {
   @Test
   void retriesAreRequestedUnattendedAndEverLessOften() throws Exception {
     AtomicLong clock = new AtomicLong();
-    RetrySchedule schedule = new RetrySchedule(pointer, clock::get);
+    QuarantineRetrySchedule schedule = new QuarantineRetrySchedule(pointer, clock::get);
     List<Integer> due = new ArrayList<>();
     for (int tick = 1; tick <= 8; tick++) {
-      clock.addAndGet(RetrySchedule.FIRST_DELAY.toNanos());
-      if (schedule.isDue(new Resolution.Quarantine(1, 0, pointer.retryRequests()))) {
+      clock.addAndGet(QuarantineRetrySchedule.FIRST_DELAY.toNanos());
+      if (schedule.isDue(new ResolutionState.QuarantineCounts(1, 0, pointer.retryRequests()))) {
         due.add(tick);
       }
     }
@@ -345,24 +348,25 @@ final class QuarantineTest {
 
   private void send(List<Mention> mentions) throws IOException {
     mentions.forEach(mention -> sent.put(mention.id(), mention));
-    for (Batch batch : Batch.of(mentions)) {
+    for (LogEntry batch : LogEntry.of(mentions)) {
       local.storage.log().appender().append(batch).join();
     }
   }
 
   private void decide(String first, String second, long ticket) throws IOException {
     Decision decision = new Decision(Decision.Kind.SAME, first, second);
-    Ruling ruling = new Ruling(decision, false, new Ruling.Signature(ticket, 0, "", ""));
-    local.storage.log().appender().append(Batch.of(ruling)).join();
+    DecisionEvent ruling =
+        new DecisionEvent(decision, false, new DecisionEvent.Attribution(ticket, 0, "", ""));
+    local.storage.log().appender().append(LogEntry.of(ruling)).join();
   }
 
-  private Resolution settle() throws Exception {
-    Resolution resolution = publish();
+  private ResolutionState settle() throws Exception {
+    ResolutionState resolution = publish();
     return resolution.settled() ? resolution : settle();
   }
 
   /** Repeats failed attempts, as the loop does, and replaces a distributor that has died. */
-  private Resolution publish() throws Exception {
+  private ResolutionState publish() throws Exception {
     Manifest base = pointer.latest();
     Throwable last = null;
     for (int attempt = 0; attempt < 40; attempt++) {
@@ -372,31 +376,31 @@ final class QuarantineTest {
         return checked(pointer.latest());
       } catch (RuntimeException e) {
         last = e;
-      } catch (Death e) {
+      } catch (ProcessDeathError e) {
         startDistributor();
       }
     }
     throw new AssertionError("the epoch is never published", last);
   }
 
-  private Resolution checked(Manifest snapshot) throws IOException {
-    Resolution resolution = snapshot.resolution();
-    Model model = StoredModels.load(local.storage.blobs(), resolution.model().address());
+  private ResolutionState checked(Manifest snapshot) throws IOException {
+    ResolutionState resolution = snapshot.resolution();
+    Model model = BlobModelStore.load(local.storage.blobs(), resolution.model().address());
     Map<Long, Summary> entities = new HashMap<>();
     entityOf.clear();
     for (List<Segment> stack : snapshot.segments()) {
       try (ShardView view = local.site.segments().open(stack)) {
-        Lookup lookup = new Lookup(view, resolution);
+        ShardLookup lookup = new ShardLookup(view, resolution);
         view.scan(
-            Tables.MENTIONS,
+            InferenceTables.MENTIONS,
             (handle, row) -> {
-              Mention mention = Lookup.mentionOf(row);
+              Mention mention = ShardLookup.mentionOf(row);
               assertThat(mention).isEqualTo(sent.get(mention.id()));
               long entity = lookup.assignment(handle).entity();
               entityOf.put(mention.id(), entity);
               entities
                   .computeIfAbsent(entity, absent -> model.empty())
-                  .add(model.summarize(mention).tie(Tied.now(view, handle)));
+                  .add(model.summarize(mention).tie(MentionConstraints.now(view, handle)));
               return true;
             });
       }
@@ -414,7 +418,7 @@ final class QuarantineTest {
   }
 
   private List<QuarantinedMention> quarantine() {
-    Page<QuarantinedMention> page = reader().quarantine(5, null).join();
+    ResultPage<QuarantinedMention> page = reader().quarantine(5, null).join();
     List<QuarantinedMention> all = new ArrayList<>(page.items());
     while (page.next() != null) {
       page = reader().quarantine(5, page.next()).join();

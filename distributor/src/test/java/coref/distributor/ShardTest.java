@@ -5,29 +5,29 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.ChunkReader;
-import coref.store.Seeds;
+import coref.store.TestSeeds;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochReport;
-import coref.store.snapshot.Family;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.ShardTask;
-import coref.store.worker.WriteSegments;
-import coref.store.worker.Writes;
+import coref.store.worker.StageWrites;
+import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -56,20 +56,25 @@ final class ShardTest {
   private static final Table SCRATCH = new Table(5, "scratch", Table.Kind.SCRATCH);
   private static final List<Table> TABLES =
       List.of(
-          TEXT, PACKED, SCRATCH, Tables.REDIRECTS, Tables.of(0).keys(), Tables.of(0).entities());
+          TEXT,
+          PACKED,
+          SCRATCH,
+          InferenceTables.REDIRECTS,
+          InferenceTables.of(0).keys(),
+          InferenceTables.of(0).entities());
   private static final Sharding SHARDING = new Sharding(3);
   private static final int SHARD = 2;
 
   @TempDir Path folder;
-  private final Random random = Seeds.random();
+  private final Random random = TestSeeds.random();
   private final Map<Table, NavigableMap<Long, String>> expected = new HashMap<>();
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private Manifest manifest = Manifest.empty(SHARDING.shards(), 0);
   private long compactedBytes;
 
   @BeforeEach
   void open() throws IOException {
-    local = new LocalSite(folder, SHARDING.shards());
+    local = new LocalTestEnvironment(folder, SHARDING.shards());
     TABLES.forEach(table -> expected.put(table, new TreeMap<>()));
   }
 
@@ -78,7 +83,8 @@ final class ShardTest {
     local.close();
   }
 
-  private void epoch(int stages, Compactor.Limits limits, Consumer<Shard> work) throws IOException {
+  private void epoch(int stages, Compactor.CompactionLimits limits, Consumer<Shard> work)
+      throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       for (int stage = 0; stage < stages; stage++) {
         workers.run(
@@ -88,24 +94,25 @@ final class ShardTest {
               }
             });
       }
-      Tally written = workers.run(new WriteSegments(manifest.epoch() + 1, limits));
-      compactedBytes += written.get(WriteSegments.COMPACTED_BYTES);
+      Counters written = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
+      compactedBytes += written.get(WriteSegmentsStage.COMPACTED_BYTES);
       Manifest next =
           new Manifest(
               manifest.epoch() + 1,
               0,
               Cut.EMPTY,
-              Resolution.EMPTY,
-              WriteSegments.stacks(written),
+              ResolutionState.EMPTY,
+              WriteSegmentsStage.stacks(written),
               EpochReport.NONE);
       manifest = Manifest.fromBytes(next.toBytes());
       assertThat(manifest).isEqualTo(next);
     }
   }
 
-  private static Compactor.Limits limits(long youngBytes, long fileBytes) {
-    Compactor.Limits usual = Compactor.Limits.DEFAULT;
-    return new Compactor.Limits(youngBytes, fileBytes, usual.ratio(), usual.mostGarbage());
+  private static Compactor.CompactionLimits limits(long youngBytes, long fileBytes) {
+    Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
+    return new Compactor.CompactionLimits(
+        youngBytes, fileBytes, usual.ratio(), usual.mostGarbage());
   }
 
   private long freshKey() {
@@ -154,7 +161,7 @@ final class ShardTest {
     return out.toBytes();
   }
 
-  private void requireScan(Rows rows, Table table, long first, long last) {
+  private void requireScan(RowReader rows, Table table, long first, long last) {
     List<Map.Entry<Long, String>> found = new ArrayList<>();
     rows.scan(table, first, last, (key, row) -> found.add(Map.entry(key, show(row))));
     assertThat(found)
@@ -186,7 +193,7 @@ final class ShardTest {
 
   @Test
   void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
-    Compactor.Limits limits = new Compactor.Limits(3000, 20_000, 4, 0.3);
+    Compactor.CompactionLimits limits = new Compactor.CompactionLimits(3000, 20_000, 4, 0.3);
     for (int i = 0; i < 120; i++) {
       int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
       epoch(
@@ -218,7 +225,7 @@ final class ShardTest {
   void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
     // The bounds are of a policy that draws lots, and hold for nearly every seed.
     random.setSeed(1);
-    Compactor.Limits limits = limits(16_000, 200_000).withRoomUnknown();
+    Compactor.CompactionLimits limits = limits(16_000, 200_000).withRoomUnknown();
     long[] keys = new long[10_000];
     epoch(
         1,
@@ -248,7 +255,7 @@ final class ShardTest {
 
   @Test
   void smallChangesToLargeRowsWriteLittleAndLeaveEachRowInFewPieces() throws IOException {
-    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
     epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(1000))));
     long whole = storedBytes();
@@ -276,9 +283,9 @@ final class ShardTest {
 
   @Test
   void onAFullDiskTheRecordIsNotRewrittenForALittleGarbageAndOtherFamiliesAre() throws IOException {
-    Compactor.Limits cramped = limits(1, 1 << 30).within(1 << 30, 0);
+    Compactor.CompactionLimits cramped = limits(1, 1 << 30).within(1 << 30, 0);
     long[] keys = LongStream.generate(this::freshKey).limit(4000).toArray();
-    for (Table table : List.of(Tables.REDIRECTS, PACKED)) {
+    for (Table table : List.of(InferenceTables.REDIRECTS, PACKED)) {
       for (int rows : new int[] {keys.length, keys.length / 4, 0}) {
         epoch(
             1,
@@ -291,7 +298,7 @@ final class ShardTest {
 
   @Test
   void anEpochWithoutWritesMergesOnlyIfItIsUnhurried() throws IOException {
-    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(2000).toArray();
     for (int i = 0; i < 3; i++) {
       epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
@@ -305,14 +312,14 @@ final class ShardTest {
 
   @Test
   void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
-    Table keys = Tables.of(0).keys();
+    Table keys = InferenceTables.of(0).keys();
     for (int i = 0; i < 2; i++) {
       epoch(
           1,
           limits(1, 1 << 20),
           shard -> {
             for (int rows = 0; rows < 2000; rows++) {
-              List.of(Tables.REDIRECTS, PACKED, keys)
+              List.of(InferenceTables.REDIRECTS, PACKED, keys)
                   .forEach(table -> shard.put(table, freshKey(), row(100)));
             }
           });
@@ -321,13 +328,14 @@ final class ShardTest {
     epoch(1, limits(1, 1 << 20), shard -> shard.clear(keys));
     assertThat(manifest.segments().get(SHARD))
         .hasSize(4)
-        .isEqualTo(before.stream().filter(one -> one.family() != Family.GENERATION_0).toList());
+        .isEqualTo(
+            before.stream().filter(one -> one.family() != TableFamily.GENERATION_0).toList());
   }
 
   @Test
   void aClearedTablesSegmentStaysWhileASegmentAboveItHoldsPatchesOnIt() throws IOException {
-    Table entities = Tables.of(0).entities();
-    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    Table entities = InferenceTables.of(0).entities();
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
     epoch(
         1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(entities, k, row(1000))));
@@ -337,7 +345,7 @@ final class ShardTest {
         shard -> {
           for (long key : keys) {
             shard.put(entities, key, edited(shard.get(entities, key)));
-            shard.put(Tables.of(0).keys(), key, row(100));
+            shard.put(InferenceTables.of(0).keys(), key, row(100));
           }
         });
     epoch(1, unmerged, shard -> shard.clear(entities));
@@ -354,7 +362,7 @@ final class ShardTest {
 
   @Test
   void aHugeRowIsParsedInLittleMemoryAlsoOnceItHasBeenEdited() throws IOException {
-    Compactor.Limits unmerged = new Compactor.Limits(1, 1 << 30, 1e9, 9);
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
     long key = freshKey();
     byte[] huge = row(16 << 20);
     for (byte first = 1; first <= 2; first++) {
@@ -393,20 +401,21 @@ final class ShardTest {
         long step = (sharding.lastKey(shard) - first) / 1000;
         // Two large layers, whose merge falls due in the third epoch.
         int rows = epoch <= 2 ? 1000 : 50;
-        Compactor.Limits limits = new Compactor.Limits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
+        Compactor.CompactionLimits limits =
+            new Compactor.CompactionLimits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
         Stage fill =
             (own, mail, tally) ->
                 LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
-        Writes writes =
+        StageWrites writes =
             new ShardTask(fill, sharding, shard, stack)
                 .run(local.site, List.of(), List.of())
                 .writes();
-        Tally tally =
-            new ShardTask(new WriteSegments(epoch, limits), sharding, shard, stack)
+        Counters tally =
+            new ShardTask(new WriteSegmentsStage(epoch, limits), sharding, shard, stack)
                 .run(local.site, List.of(writes), List.of())
                 .tally();
-        stack = WriteSegments.stacks(tally).get(0);
-        merged = tally.get(WriteSegments.COMPACTED_BYTES);
+        stack = WriteSegmentsStage.stacks(tally).get(0);
+        merged = tally.get(WriteSegmentsStage.COMPACTED_BYTES);
         if (merged > 0) {
           epochsOfFirstMerge.add(epoch);
         }
@@ -436,7 +445,8 @@ final class ShardTest {
   @Test
   void aKeyOfAnotherShardIsRefused() {
     assertThatThrownBy(
-            () -> epoch(1, Compactor.Limits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
+            () ->
+                epoch(1, Compactor.CompactionLimits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
         .hasMessageContaining("not on shard 2");
   }
 }

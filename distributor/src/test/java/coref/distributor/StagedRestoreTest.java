@@ -4,17 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.distributor.rebuild.Rebuilder;
-import coref.inference.context.Settings;
+import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.inference.context.InferenceSettings;
 import coref.model.mentions.Mention;
-import coref.store.Blobs;
-import coref.store.export.Claim;
-import coref.store.log.Batch;
+import coref.store.BlobStore;
+import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
-import coref.store.restore.Chunk;
-import coref.store.restore.Staging;
-import coref.store.restore.Submission;
-import coref.store.snapshot.Damage;
+import coref.store.log.LogEntry;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.StagedChunk;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -36,28 +36,28 @@ final class StagedRestoreTest {
   private static final String ENTITY = "e123456780";
 
   @TempDir Path folder;
-  private LocalSite local;
+  private LocalTestEnvironment local;
   private EpochBuilder builder;
   private Manifest empty;
 
   @BeforeEach
   void stage() throws IOException {
-    local = new LocalSite(folder, 2);
+    local = new LocalTestEnvironment(folder, 2);
     builder =
         new EpochBuilder(
             local.site,
             local.workers,
-            Settings.STANDARD,
-            models -> EpochBuilder.inference(models, Settings.STANDARD));
+            InferenceSettings.STANDARD,
+            models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
     empty = local.storage.pointer().latest();
-    List<Chunk> chunks =
+    List<StagedChunk> chunks =
         List.of(
             upload("mentions", "{\"id\":\"old\",\"type\":\"person\",\"name\":\"Ada King\"}"),
             upload("assignments", "old\t" + ENTITY));
-    new Staging(local.storage.blobs())
-        .submit(new Submission(new Claim(9, 1, 1, 0, null), 0, 1, 0, chunks));
+    new RestoreStaging(local.storage.blobs())
+        .submit(new RestoreSubmission(new SnapshotClaim(9, 1, 1, 0, null), 0, 1, 0, chunks));
     Mention late = new Mention("late", null, Mention.Type.PERSON, "Alan Turing", Map.of(), null);
-    local.storage.log().appender().append(Batch.of(List.of(late)).get(0)).join();
+    local.storage.log().appender().append(LogEntry.of(List.of(late)).get(0)).join();
   }
 
   @AfterEach
@@ -65,8 +65,8 @@ final class StagedRestoreTest {
     local.close();
   }
 
-  private Chunk upload(String kind, String line) throws IOException {
-    return new Staging(local.storage.blobs())
+  private StagedChunk upload(String kind, String line) throws IOException {
+    return new RestoreStaging(local.storage.blobs())
         .upload(kind, new ByteArrayInputStream(line.getBytes(UTF_8)));
   }
 
@@ -75,9 +75,12 @@ final class StagedRestoreTest {
     Path note;
     try (Stream<Path> files = Files.walk(folder)) {
       note =
-          files.filter(it -> it.toString().endsWith(Blobs.STAGED_NOTE + ".blob")).findAny().get();
+          files
+              .filter(it -> it.toString().endsWith(BlobStore.STAGED_NOTE + ".blob"))
+              .findAny()
+              .get();
     }
-    Rebuilder rebuilder = builder.rebuilder();
+    SnapshotRebuilder rebuilder = builder.rebuilder();
 
     Path away = Files.move(note, folder.resolve("away"));
     assertThatThrownBy(() -> rebuilder.jobFor(empty, true)).hasMessageContaining("--abort");
@@ -87,7 +90,7 @@ final class StagedRestoreTest {
 
   @Test
   void aNoteThatACrashCutShortIsPassedOver() throws IOException {
-    local.storage.blobs().write("{\"submi".getBytes(UTF_8), Blobs.STAGED_NOTE);
+    local.storage.blobs().write("{\"submi".getBytes(UTF_8), BlobStore.STAGED_NOTE);
 
     assertThat(builder.rebuilder().jobFor(empty, true)).isPresent();
   }
@@ -95,8 +98,9 @@ final class StagedRestoreTest {
   @Test
   void aSalvageOfTheLogRestoresTheExportToo() throws IOException {
     long stream = local.storage.log().cut(empty.cut()).streams().firstKey();
-    Damage damage =
-        new Damage(0, List.of(new Damage.Ledger(stream, Damage.Kind.LOG, null, 1L, List.of())));
+    DataLoss damage =
+        new DataLoss(
+            0, List.of(new DataLoss.LostLedger(stream, DataLoss.Kind.LOG, null, 1L, List.of())));
 
     Manifest salvaged = builder.salvager().salvage(empty, damage);
     Cut cut = local.storage.log().cut(salvaged.cut());

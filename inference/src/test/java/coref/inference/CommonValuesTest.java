@@ -1,17 +1,17 @@
 package coref.inference;
 
-import static coref.inference.People.source;
+import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.batch.Resolver;
-import coref.inference.context.Settings;
-import coref.inference.schema.Resolution.Phase;
-import coref.inference.stages.admission.Source;
-import coref.inference.stages.fitting.Fitting;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
-import coref.model.Sample;
-import coref.model.SampleBySource;
-import coref.model.Sources;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -26,12 +26,12 @@ import org.junit.jupiter.api.Test;
 
 /** Values that turn common after the fit. */
 final class CommonValuesTest {
-  private final long seed = People.seed();
-  private final People people = new People(seed);
+  private final long seed = TestPopulation.seed();
+  private final TestPopulation people = new TestPopulation(seed);
   private final SplittableRandom random = new SplittableRandom(seed);
   private final Map<String, Mention> corpus = new HashMap<>();
-  private final Resolver resolver =
-      new Resolver(3, 2, Settings.STANDARD.withSliceMentions(1000), null);
+  private final InMemoryResolver resolver =
+      new InMemoryResolver(3, 2, InferenceSettings.STANDARD.withSliceMentions(1000), null);
 
   private void settleOnABase() {
     resolver.resolve(send(people.mentions("base", 10_500, 4000)));
@@ -63,9 +63,10 @@ final class CommonValuesTest {
 
   @Test
   void aFitFindsThePlaceholderIdentifiersInItsSample() {
-    Sample sample = new Sample(1);
+    TrainingSample sample = new TrainingSample(1);
     some(300, i -> withPlaceholderNumber("n" + i)).forEach(sample::offer);
-    Model model = Fitting.fit(new SampleBySource(Sources.ONE, List.of(sample)));
+    Model model =
+        ModelFitter.fit(new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)));
     assertThat(model.commonValues().size()).isOne();
   }
 
@@ -80,7 +81,7 @@ final class CommonValuesTest {
   void aPlaceholderThatComesWhileTheCorpusIsRescoredIsKnownToTheNewModel() {
     settleOnABase();
     resolver.advance(source(List.of()), true);
-    assertThat(resolver.resolution().refit().phase()).isEqualTo(Phase.RESCORING);
+    assertThat(resolver.resolution().refit().phase()).isEqualTo(RefitPhase.RESCORING);
     List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));
     resolver.advance(send(numbered), false);
     while (!resolver.resolution().settled()) {
@@ -109,7 +110,7 @@ final class CommonValuesTest {
   }
 
   private long entitiesOf(List<Mention> mentions) {
-    Map<String, Long> entityOf = Audit.of(resolver, corpus);
+    Map<String, Long> entityOf = InvariantChecker.of(resolver, corpus);
     return mentions.stream().map(mention -> entityOf.get(mention.id())).distinct().count();
   }
 
@@ -121,7 +122,7 @@ final class CommonValuesTest {
     return IntStream.range(0, count).mapToObj(maker).toList();
   }
 
-  private Source send(List<Mention> mentions) {
+  private MentionInput send(List<Mention> mentions) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
     return source(mentions);
   }

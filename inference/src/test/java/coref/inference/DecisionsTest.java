@@ -1,25 +1,25 @@
 package coref.inference;
 
-import static coref.inference.People.MODEL;
+import static coref.inference.TestPopulation.MODEL;
 import static coref.model.Decision.Kind.DIFFERENT;
 import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.batch.Resolver;
-import coref.inference.context.OverflowException;
-import coref.inference.context.Settings;
-import coref.inference.context.Settings.Placement;
-import coref.inference.sampler.Tactics;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Resolution.Phase;
-import coref.inference.stages.admission.Source;
-import coref.inference.stages.decisions.Docket;
-import coref.inference.stages.decisions.Ruling;
-import coref.inference.stages.decisions.Verdict;
-import coref.inference.stages.decisions.Verdict.Status;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.InferenceSettings.PlacementStrategy;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.sampler.SamplerSettings;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionState.Status;
+import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -40,14 +40,14 @@ final class DecisionsTest {
   private static final Map<String, String> MARIA =
       Map.of("identifier", "40417735", "birth_date", "1961-03-14");
 
-  private final long seed = People.seed();
-  private final People people = new People(seed);
+  private final long seed = TestPopulation.seed();
+  private final TestPopulation people = new TestPopulation(seed);
   private final Random random = new Random(seed);
   private final Map<String, Mention> corpus = new HashMap<>();
   private final Set<Decision> standing = new LinkedHashSet<>();
   private final List<Mention> mentions = new ArrayList<>();
-  private final List<Ruling> rulings = new ArrayList<>();
-  private Resolver resolver = new Resolver(4, 2, Settings.STANDARD, MODEL);
+  private final List<DecisionEvent> rulings = new ArrayList<>();
+  private InMemoryResolver resolver = new InMemoryResolver(4, 2, InferenceSettings.STANDARD, MODEL);
   private Map<String, Long> entityOf;
   private long tickets;
 
@@ -60,11 +60,12 @@ final class DecisionsTest {
   void everyEpochObeysARandomHistoryExactlyThroughRevisionsAndASlicedRefit() {
     resolver.close();
     // Two rounds an epoch leave work to carry over, and small slices make a refit last.
-    Settings settings = new Settings(seed, Tactics.STANDARD, Placement.EDGES, 2, 700, 0);
-    resolver = new Resolver(5, 2, settings, null);
+    InferenceSettings settings =
+        new InferenceSettings(seed, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 2, 700, 0);
+    resolver = new InMemoryResolver(5, 2, settings, null);
     mentions.addAll(people.mentions("m", 10_500, 2500));
     Set<Long> ids = new HashSet<>(epoch(false).values());
-    Set<Phase> phases = new HashSet<>();
+    Set<RefitPhase> phases = new HashSet<>();
     for (int day = 0; day < 10; day++) {
       for (int i = 0; i < 40; i++) {
         ruleAtRandom();
@@ -77,11 +78,11 @@ final class DecisionsTest {
       }
       Collections.shuffle(rulings, random);
       ids.addAll(epoch(day == 1).values());
-      ids.forEach(id -> Audit.follow(id, resolver));
-      Resolution.Refit refit = resolver.resolution().refit();
+      ids.forEach(id -> InvariantChecker.follow(id, resolver));
+      ResolutionState.RefitProgress refit = resolver.resolution().refit();
       phases.add(refit == null ? null : refit.phase());
     }
-    assertThat(phases).contains(Phase.RESCORING, Phase.REVIEWING);
+    assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
   }
 
   /** The ruling was still in the log when a salvage gave up its mentions. */
@@ -99,7 +100,9 @@ final class DecisionsTest {
   @Test
   void aNewMentionThatIsRuledOutOfAnOldEntityDoesNotTakeItsId() {
     List<Mention> old =
-        IntStream.range(0, 20).mapToObj(i -> new People(i).mention("old" + i, i, 0)).toList();
+        IntStream.range(0, 20)
+            .mapToObj(i -> new TestPopulation(i).mention("old" + i, i, 0))
+            .toList();
     mentions.addAll(old);
     Map<String, Long> before = epoch(false);
 
@@ -138,8 +141,8 @@ final class DecisionsTest {
     add("g", 300, "Maria Okafor", MARIA);
     add("s", 1, "Wei Dorsen", Map.of());
     long giant = epoch(false).get("g0");
-    long key = Lookup.keyOf("g7");
-    assertThat(resolver.at(key).assignment(key).page()).isNotEqualTo(Ids.NONE);
+    long key = ShardLookup.keyOf("g7");
+    assertThat(resolver.at(key).assignment(key).page()).isNotEqualTo(EntityIds.NONE);
     long score = resolver.resolution().score();
 
     List<Decision> both = List.of(make(SAME, "g7", "s0"), make(DIFFERENT, "g7", "g8"));
@@ -198,7 +201,7 @@ final class DecisionsTest {
         new Mention("s0", null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of()));
     IntStream.range(0, 6).forEach(i -> make(DIFFERENT, "s0", "a" + i));
     assertThat(epoch(false).get("s0")).isEqualTo(alone);
-    assertThat(resolver.at(alone).successor(alone)).isEqualTo(Ids.NONE);
+    assertThat(resolver.at(alone).successor(alone)).isEqualTo(EntityIds.NONE);
   }
 
   /** Decisions and revisions take entities apart, and later rounds put many together again. */
@@ -254,14 +257,14 @@ final class DecisionsTest {
       make(SAME, "m" + i, "m" + (i + 1));
     }
     assertThat(advance(false).decisions()).isEqualTo(10_000);
-    Verdict refused = verdictOn(new Decision(SAME, "m10000", "m10001"));
+    DecisionState refused = verdictOn(new Decision(SAME, "m10000", "m10001"));
     assertThat(refused.status()).isEqualTo(Status.REVOKED);
     assertThat(refused.revoked().note()).contains("10000 decisions");
 
     for (int i = 10_000; i < 30_008; i += 2) {
       make(DIFFERENT, "m" + i, "m" + (i + 1));
     }
-    assertThatThrownBy(() -> advance(false)).isInstanceOf(OverflowException.class);
+    assertThatThrownBy(() -> advance(false)).isInstanceOf(ShardOverflowException.class);
   }
 
   @Test
@@ -274,7 +277,7 @@ final class DecisionsTest {
     resolver.observe(stage -> stages.add(stage.name()));
     add("n", 3, "Maria Okafor", MARIA);
     epoch(false);
-    assertThat(stages).isNotEmpty().noneMatch(name -> name.contains("Submit"));
+    assertThat(stages).isNotEmpty().noneMatch(name -> name.contains("SendDecisionsStage"));
   }
 
   /** Among few mentions, so that decisions meet: in one entity, in chains, and in contradiction. */
@@ -314,26 +317,28 @@ final class DecisionsTest {
   private Decision make(Decision.Kind kind, String one, String other) {
     Decision decision = new Decision(kind, one, other);
     standing.add(decision);
-    rulings.add(new Ruling(decision, false, new Ruling.Signature(++tickets, 0, "", "")));
+    rulings.add(
+        new DecisionEvent(decision, false, new DecisionEvent.Attribution(++tickets, 0, "", "")));
     return decision;
   }
 
   private void revoke(Decision decision) {
     standing.remove(decision);
-    rulings.add(new Ruling(decision, true, new Ruling.Signature(++tickets, 0, "", "")));
+    rulings.add(
+        new DecisionEvent(decision, true, new DecisionEvent.Attribution(++tickets, 0, "", "")));
   }
 
   /** Runs one epoch on what was sent since the last. */
-  private Resolution advance(boolean refit) {
+  private ResolutionState advance(boolean refit) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
-    Source.WithRulings source =
+    MentionInput.WithDecisions source =
         (part, parts, toMentions, toRulings) -> {
-          People.source(mentions).read(part, parts, toMentions);
+          TestPopulation.source(mentions).read(part, parts, toMentions);
           for (int i = part; i < rulings.size(); i += parts) {
             toRulings.accept(rulings.get(i));
           }
         };
-    Resolution resolution = resolver.advance(source, refit);
+    ResolutionState resolution = resolver.advance(source, refit);
     mentions.clear();
     rulings.clear();
     return resolution;
@@ -341,8 +346,8 @@ final class DecisionsTest {
 
   /** The same, and checks all of it. */
   private Map<String, Long> epoch(boolean refit) {
-    Resolution resolution = advance(refit);
-    entityOf = Audit.of(resolver, corpus, standing);
+    ResolutionState resolution = advance(refit);
+    entityOf = InvariantChecker.of(resolver, corpus, standing);
     standing.forEach(this::checkVerdict);
     assertThat(resolution.decisions()).isEqualTo(standing.size());
     assertThat(resolution.contradicted())
@@ -351,7 +356,7 @@ final class DecisionsTest {
   }
 
   private void checkVerdict(Decision decision) {
-    Verdict verdict = verdictOn(decision);
+    DecisionState verdict = verdictOn(decision);
     boolean together = entityOf.get(decision.first()).equals(entityOf.get(decision.second()));
     assertThat(verdict.stands()).isTrue();
     assertThat(together).as("%s", verdict).isEqualTo(decision.kind() == SAME && verdict.inForce());
@@ -380,8 +385,8 @@ final class DecisionsTest {
     return corpus.get(decision.first()).type() == corpus.get(decision.second()).type();
   }
 
-  private Verdict verdictOn(Decision decision) {
-    Docket docket = new Docket(resolver.at(Docket.HOME).rows());
+  private DecisionState verdictOn(Decision decision) {
+    DecisionStore docket = new DecisionStore(resolver.at(DecisionStore.HOME).rows());
     return Arrays.stream(docket.keysOn(decision.first()))
         .mapToObj(docket::verdict)
         .filter(verdict -> verdict.decision().equals(decision))

@@ -2,11 +2,11 @@ package coref.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.context.MemoryModels;
-import coref.inference.context.Settings;
-import coref.inference.dataflow.LocalWorkers;
-import coref.inference.dataflow.Pipeline;
-import coref.inference.schema.Resolution;
+import coref.inference.context.InMemoryModelStore;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Mention.Type;
 import java.util.ArrayList;
@@ -19,8 +19,9 @@ import org.junit.jupiter.api.Test;
 final class EntityLimitTest {
   @Test
   void anEntityThatIsAtItsLimitOfBytesAcceptsNoMoreMentions() {
-    assertThat(entitiesOfOnePerson(Settings.STANDARD)).isOne();
-    assertThat(entitiesOfOnePerson(Settings.STANDARD.withTaskBytes(2000))).isBetween(2L, 15L);
+    assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD)).isOne();
+    assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000)))
+        .isBetween(2L, 15L);
   }
 
   @Test
@@ -33,10 +34,10 @@ final class EntityLimitTest {
     apart.addAll(copies("b", "Maria Lindqvist", other));
     List<Mention> links = new ArrayList<>(copies("c", "Maria Okafor", both));
     links.addAll(copies("d", "Maria Lindqvist", both));
-    Settings small = Settings.STANDARD.withTaskBytes(8 << 10);
+    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(8 << 10);
 
-    assertThat(entitiesAfter(List.of(apart), Settings.STANDARD)).isEqualTo(2);
-    assertThat(entitiesAfter(List.of(apart, links), Settings.STANDARD)).isOne();
+    assertThat(entitiesAfter(List.of(apart), InferenceSettings.STANDARD)).isEqualTo(2);
+    assertThat(entitiesAfter(List.of(apart, links), InferenceSettings.STANDARD)).isOne();
     assertThat(entitiesAfter(List.of(apart, links), small)).isEqualTo(2);
   }
 
@@ -46,8 +47,8 @@ final class EntityLimitTest {
         .toList();
   }
 
-  private static long entitiesOfOnePerson(Settings settings) {
-    Mention model = new People(1).mention("m", 0, 0);
+  private static long entitiesOfOnePerson(InferenceSettings settings) {
+    Mention model = new TestPopulation(1).mention("m", 0, 0);
     return entitiesAfter(
         IntStream.range(0, 30)
             .mapToObj(
@@ -57,14 +58,17 @@ final class EntityLimitTest {
         settings);
   }
 
-  private static long entitiesAfter(List<List<Mention>> epochs, Settings settings) {
-    Distributor distributor = new Distributor(new MemoryModels(), settings, People.MODEL);
-    Resolution resolution = Resolution.EMPTY;
-    try (LocalWorkers workers = new LocalWorkers(2, 1)) {
+  private static long entitiesAfter(List<List<Mention>> epochs, InferenceSettings settings) {
+    EpochResolver distributor =
+        new EpochResolver(new InMemoryModelStore(), settings, TestPopulation.MODEL);
+    ResolutionState resolution = ResolutionState.EMPTY;
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       for (List<Mention> mentions : epochs) {
-        Pipeline pipeline = new Pipeline(workers);
+        FusingWorkers pipeline = new FusingWorkers(workers);
         resolution =
-            distributor.advance(pipeline, resolution, People.source(mentions), false).resolution();
+            distributor
+                .advance(pipeline, resolution, TestPopulation.source(mentions), false)
+                .resolution();
         pipeline.flush();
         workers.endEpoch();
       }

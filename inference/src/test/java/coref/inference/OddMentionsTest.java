@@ -2,8 +2,8 @@ package coref.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.batch.Resolver;
-import coref.inference.context.Settings;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,21 +29,21 @@ final class OddMentionsTest {
           ",birth_date,address,postcode,org,gender,phone,identifier,associates,context,name"
               .split(",", -1));
 
-  private final Random random = new Random(People.seed());
+  private final Random random = new Random(TestPopulation.seed());
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5, 20, 300})
   void epochsOfThemAreWholeAndExactAndSettle(int perEpoch) {
     Map<String, Mention> corpus = new HashMap<>();
-    try (Resolver resolver = new Resolver(3, 1, Settings.STANDARD, null)) {
+    try (InMemoryResolver resolver = new InMemoryResolver(3, 1, InferenceSettings.STANDARD, null)) {
       for (int epoch = 0; epoch < 5; epoch++) {
         List<Mention> sent = new ArrayList<>();
         for (int i = 0; i < perEpoch; i++) {
           sent.add(mention(i + "-" + random.nextInt(epoch + 1), epoch));
         }
         sent.forEach(mention -> corpus.put(mention.id(), mention));
-        resolver.advance(People.source(sent), random.nextBoolean());
-        Audit.of(resolver, corpus);
+        resolver.advance(TestPopulation.source(sent), random.nextBoolean());
+        InvariantChecker.of(resolver, corpus);
       }
       for (int epoch = 0; epoch < 10 && !resolver.resolution().settled(); epoch++) {
         resolver.advance();

@@ -1,12 +1,12 @@
 package coref.inference;
 
-import static coref.inference.People.MODEL;
-import static coref.inference.People.source;
+import static coref.inference.TestPopulation.MODEL;
+import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.batch.Resolver;
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -76,12 +76,12 @@ final class OldEntitiesTest {
 
   @Test
   void aRefitLetsOldEntitiesLookForCandidatesThoughNoMentionIsNew() {
-    try (Resolver resolver = new Resolver(2, 2, Settings.STANDARD, null)) {
-      resolver.resolve(source(new People(2).mentions("m", 11_000, 2500)));
-      long pairs = resolver.totals().get(Counts.PAIRS);
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(source(new TestPopulation(2).mentions("m", 11_000, 2500)));
+      long pairs = resolver.totals().get(CounterNames.PAIRS);
       resolver.advance(source(List.of()), true);
       resolver.resolve(source(List.of()));
-      assertThat(resolver.totals().get(Counts.PAIRS)).isGreaterThan(pairs);
+      assertThat(resolver.totals().get(CounterNames.PAIRS)).isGreaterThan(pairs);
     }
   }
 
@@ -93,7 +93,8 @@ final class OldEntitiesTest {
     for (int draws = 0; draws < MAX_DRAWS && tried < CASES; draws++) {
       Case one = draw(random);
       if (wanted.test(one) && one.splitIsBest()) {
-        try (Resolver resolver = new Resolver(2, 1, Settings.STANDARD, MODEL)) {
+        try (InMemoryResolver resolver =
+            new InMemoryResolver(2, 1, InferenceSettings.STANDARD, MODEL)) {
           if (resolver.resolve(source(one.old())).entities() == 1) {
             tried++;
             long score = resolver.resolve(source(one.newcomers)).score();
@@ -148,6 +149,6 @@ final class OldEntitiesTest {
   }
 
   private static long score(List<Mention> entity) {
-    return People.score(MODEL, entity);
+    return TestPopulation.score(MODEL, entity);
   }
 }

@@ -3,7 +3,7 @@ package coref.model;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
-import coref.model.comparison.Value;
+import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -86,7 +86,7 @@ public final class CommonValues {
    *
    * @param unique in nats: the weight of a value that one entity alone has
    */
-  Value limit(Value name, Features features, boolean person, double unique) {
+  WeightedValue limit(WeightedValue name, Features features, boolean person, double unique) {
     long count = bearers.isEmpty() ? 0 : bearers.get(nameOf(features, person));
     return count == 0 ? name : name.atMost(unique - StrictMath.log((double) count));
   }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
-import coref.model.factors.Ties;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.BadInputException;
 import java.util.Base64;
 import java.util.List;
@@ -59,7 +59,7 @@ public record Decision(Kind kind, String first, String second) {
   /** What the {@linkplain Summary#tie summary} of one of its two mentions carries of it. */
   public long tie(String mention) {
     long pair = Hashes.of(Hashes.of(first), Hashes.of(second));
-    return Ties.end(pair, kind == Kind.SAME, mention.equals(first));
+    return ConstraintFactor.end(pair, kind == Kind.SAME, mention.equals(first));
   }
 
   /**

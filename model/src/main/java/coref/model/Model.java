@@ -3,11 +3,11 @@ package coref.model;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
-import coref.model.comparison.Marks;
+import coref.model.comparison.IdfKeys;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
-import coref.model.fitting.Fit;
-import coref.model.fitting.Observation;
+import coref.model.fitting.SampledMention;
+import coref.model.fitting.WeightEstimator;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
@@ -34,13 +34,13 @@ public final class Model {
   private static final int SEARCHED = 40_000;
 
   /** Finds a partition with a high score. Fitting calls it between estimates. */
-  public interface Search {
+  public interface Clusterer {
     /** For each single-mention summary, the index of its entity. The summaries stay unchanged. */
     int[] partition(Model model, List<Summary> mentions);
   }
 
   private final long corpusSize;
-  private final Sources sources;
+  private final SourceClassifier sources;
 
   /** By source. */
   private final List<Weights> persons;
@@ -51,7 +51,7 @@ public final class Model {
 
   private Model(
       long corpusSize,
-      Sources sources,
+      SourceClassifier sources,
       List<Weights> persons,
       List<Weights> companies,
       CommonValues common) {
@@ -63,17 +63,17 @@ public final class Model {
   }
 
   /** Fits to a corpus that is taken for one source's. */
-  public static Model fit(Sample sample, Search search) {
-    return fit(new SampleBySource(Sources.ONE, List.of(sample)), search);
+  public static Model fit(TrainingSample sample, Clusterer search) {
+    return fit(new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)), search);
   }
 
   /**
    * Fits without labels, each source as if it were alone. The same sample gives the same bytes, on
    * any JVM.
    */
-  public static Model fit(SampleBySource sample, Search search) {
+  public static Model fit(TrainingSampleBySource sample, Clusterer search) {
     List<Model> alone = sample.samples().stream().map(own -> fitAlone(own, search)).toList();
-    Sources sources = sample.sources();
+    SourceClassifier sources = sample.sources();
     return new Model(
         alone.stream().mapToLong(Model::corpusSize).sum(),
         sources,
@@ -82,7 +82,8 @@ public final class Model {
         CommonValues.NONE);
   }
 
-  private static List<Weights> bySource(List<Model> alone, Sources sources, Mention.Type type) {
+  private static List<Weights> bySource(
+      List<Model> alone, SourceClassifier sources, Mention.Type type) {
     List<Weights> bySource =
         alone.stream().limit(sources.count(type)).map(model -> model.weights(type).get(0)).toList();
     Weights.numberFieldsAlike(bySource);
@@ -90,9 +91,9 @@ public final class Model {
   }
 
   /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
-  private static Model fitAlone(Sample sample, Search search) {
-    Fit persons = sample.fit(Mention.Type.PERSON);
-    Fit companies = sample.fit(Mention.Type.COMPANY);
+  private static Model fitAlone(TrainingSample sample, Clusterer search) {
+    WeightEstimator persons = sample.fit(Mention.Type.PERSON);
+    WeightEstimator companies = sample.fit(Mention.Type.COMPANY);
     Model model = ofOneSource(sample, persons.guess(), companies.guess());
     int sampled = persons.observations().size() + companies.observations().size();
     int rounds = Math.max(1, Math.min(ROUNDS, SEARCHED / (sampled + 1)));
@@ -107,15 +108,19 @@ public final class Model {
         sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
   }
 
-  private static Model ofOneSource(Sample sample, Weights persons, Weights companies) {
+  private static Model ofOneSource(TrainingSample sample, Weights persons, Weights companies) {
     return new Model(
-        sample.offered(), Sources.ONE, List.of(persons), List.of(companies), CommonValues.NONE);
+        sample.offered(),
+        SourceClassifier.ONE,
+        List.of(persons),
+        List.of(companies),
+        CommonValues.NONE);
   }
 
-  private int[] resolve(Fit fit, List<Weights> weights, Search search) {
+  private int[] resolve(WeightEstimator fit, List<Weights> weights, Clusterer search) {
     List<Summary> mentions =
         fit.observations().stream()
-            .map(Observation::features)
+            .map(SampledMention::features)
             .map(features -> Summary.of(features, weights, 0, common))
             .toList();
     return mentions.isEmpty() ? new int[0] : search.partition(this, mentions);
@@ -146,7 +151,7 @@ public final class Model {
    */
   public long fittedOf(int kind) {
     Weights source = weights(Mention.Type.values()[kind % 2]).get(kind / 2);
-    return (long) StrictMath.exp(source.rarities().get(Marks.MENTIONS, 0));
+    return (long) StrictMath.exp(source.rarities().get(IdfKeys.MENTIONS, 0));
   }
 
   /** Those of the mention's type and source. */
@@ -158,7 +163,7 @@ public final class Model {
     return type == Mention.Type.PERSON ? persons : companies;
   }
 
-  public Sources sources() {
+  public SourceClassifier sources() {
     return sources;
   }
 
@@ -244,7 +249,7 @@ public final class Model {
     }
     try {
       long corpusSize = in.varint();
-      Sources sources = Sources.read(in);
+      SourceClassifier sources = SourceClassifier.read(in);
       List<Weights> persons = readWeights(in, sources, Mention.Type.PERSON);
       List<Weights> companies = readWeights(in, sources, Mention.Type.COMPANY);
       return new Model(corpusSize, sources, persons, companies, CommonValues.read(in));
@@ -253,7 +258,8 @@ public final class Model {
     }
   }
 
-  private static List<Weights> readWeights(ByteReader in, Sources sources, Mention.Type type) {
+  private static List<Weights> readWeights(
+      ByteReader in, SourceClassifier sources, Mention.Type type) {
     return Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
         .limit(sources.count(type))
         .toList();

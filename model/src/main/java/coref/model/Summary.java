@@ -1,21 +1,21 @@
 package coref.model;
 
-import coref.model.blocking.Keys;
+import coref.model.blocking.BlockingKeys;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
-import coref.model.comparison.Trait;
-import coref.model.comparison.Value;
-import coref.model.factors.Circumstances;
-import coref.model.factors.Documents;
-import coref.model.factors.FieldValues;
-import coref.model.factors.Signature;
-import coref.model.factors.Slot;
-import coref.model.factors.SourceCounts;
-import coref.model.factors.TextVector;
-import coref.model.factors.Ties;
-import coref.model.factors.Topics;
-import coref.model.factors.TraitValues;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.WeightedValue;
+import coref.model.factors.ConstraintFactor;
+import coref.model.factors.DocumentFactor;
+import coref.model.factors.EntitySignature;
+import coref.model.factors.MultiValuedFactor;
+import coref.model.factors.SingleValuedFactor;
+import coref.model.factors.SourcePriorFactor;
+import coref.model.factors.TfIdfVector;
+import coref.model.factors.TokenWeighting;
+import coref.model.factors.TopicFactor;
+import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.Arrays;
@@ -29,47 +29,48 @@ import java.util.Map;
  * and a change costs what it moves. Not thread-safe, even to ask for a gain.
  *
  * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
- * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link Slot} for each thing that
- * an entity has one of, and its {@link Circumstances}; and of any {@link Topics}, {@link Documents}
- * and {@link Ties}. docs/model.md gives the reasons.
+ * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link SingleValuedFactor} for
+ * each thing that an entity has one of, and its {@link MultiValuedFactor}; and of any {@link
+ * TopicFactor}, {@link DocumentFactor} and {@link ConstraintFactor}. docs/model.md gives the
+ * reasons.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
   private static final long NEVER = Long.MIN_VALUE / 1024;
 
-  private static final int TRAITS = Trait.ALL.size();
+  private static final int TRAITS = SingleValuedField.ALL.size();
   private static final int DOCUMENTED = 2 << TRAITS;
   private static final int TIED = 4 << TRAITS;
   private static final int WITH_TOPICS = 8 << TRAITS;
 
   /** By trait; null where no mention ever gave one. */
-  private final Slot[] slots = new Slot[TRAITS];
+  private final SingleValuedFactor[] slots = new SingleValuedFactor[TRAITS];
 
-  private final Circumstances circumstances;
+  private final MultiValuedFactor circumstances;
 
   /** Those of the mentions' type and commonest source; null before the first mention. */
   private Weights weights;
 
   /** Null if the type has only one source. */
-  private SourceCounts sources;
+  private SourcePriorFactor sources;
 
   /** Null unless an analyst has decided on one of the mentions. */
-  private Ties ties;
+  private ConstraintFactor ties;
 
   /** Null unless one of the mentions is in a document that counts. */
-  private Documents documents;
+  private DocumentFactor documents;
 
   /** Null unless one of the mentions has a long text that counts. */
-  private Topics topics;
+  private TopicFactor topics;
 
   private long size;
   private long score;
 
   Summary() {
-    this(null, 0, new Circumstances());
+    this(null, 0, new MultiValuedFactor());
   }
 
-  private Summary(Weights weights, long size, Circumstances circumstances) {
+  private Summary(Weights weights, long size, MultiValuedFactor circumstances) {
     this.weights = weights;
     this.size = size;
     this.circumstances = circumstances;
@@ -77,9 +78,9 @@ public final class Summary {
 
   static Summary of(Features features, List<Weights> bySource, int source, CommonValues common) {
     Weights weights = bySource.get(source);
-    Value name =
+    WeightedValue name =
         common.limit(
-            TraitValues.of(Trait.NAME, features, weights),
+            ValueWeighting.of(SingleValuedField.NAME, features, weights),
             features,
             weights.person(),
             weights.unique());
@@ -87,18 +88,21 @@ public final class Summary {
         new Summary(
             weights,
             1,
-            FieldValues.of(features.fields(), weights.ambiguity(name), weights, bySource));
-    summary.sources = bySource.size() == 1 ? null : SourceCounts.of(bySource, source, name);
-    for (Trait trait : Trait.ALL) {
-      Value value = trait == Trait.NAME ? name : TraitValues.of(trait, features, weights);
+            TokenWeighting.of(features.fields(), weights.ambiguity(name), weights, bySource));
+    summary.sources = bySource.size() == 1 ? null : SourcePriorFactor.of(bySource, source, name);
+    for (SingleValuedField trait : SingleValuedField.ALL) {
+      WeightedValue value =
+          trait == SingleValuedField.NAME ? name : ValueWeighting.of(trait, features, weights);
       boolean ignored =
-          trait == Trait.IDENTIFIER && common.ignoresIdentifier(features, weights.person());
+          trait == SingleValuedField.IDENTIFIER
+              && common.ignoresIdentifier(features, weights.person());
       if (value != null && !ignored) {
-        summary.slots[trait.ordinal()] = new Slot(weights.noise().get(trait.ordinal()), value);
+        summary.slots[trait.ordinal()] =
+            new SingleValuedFactor(weights.noise().get(trait.ordinal()), value);
       }
     }
-    summary.topics = TextVector.of(features, name, weights);
-    summary.documents = Documents.of(features, weights);
+    summary.topics = TfIdfVector.of(features, name, weights);
+    summary.documents = DocumentFactor.of(features, weights);
     return summary;
   }
 
@@ -113,12 +117,12 @@ public final class Summary {
 
   /** Whether it is of a placeholder, and so has not even a name. */
   public boolean isBlank() {
-    return !has(Trait.NAME.ordinal());
+    return !has(SingleValuedField.NAME.ordinal());
   }
 
   /** Gives a single mention the {@linkplain Decision#tie ties} of its decisions. Returns this. */
   public Summary tie(long[] ends) {
-    ties = ends.length == 0 ? null : Ties.of(ends);
+    ties = ends.length == 0 ? null : ConstraintFactor.of(ends);
     return this;
   }
 
@@ -136,7 +140,7 @@ public final class Summary {
   public Map<String, Long> terms() {
     Map<String, Long> terms = new LinkedHashMap<>();
     terms.put("prior", prior(size, sources));
-    for (Trait trait : Trait.ALL) {
+    for (SingleValuedField trait : SingleValuedField.ALL) {
       terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
     }
     terms.put("attributes_and_context", circumstances.shared());
@@ -150,7 +154,7 @@ public final class Summary {
   /** The weight of its name, birth date and identifier: how well it can be told from a relative. */
   public int telling() {
     double nats = 0;
-    for (Slot slot : slots) {
+    for (SingleValuedFactor slot : slots) {
       nats += slot == null || slot.leader() == null ? 0 : slot.leader().nats();
     }
     return (int) (nats * FixedPoint.NAT);
@@ -159,7 +163,7 @@ public final class Summary {
   /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */
   public long dissent() {
     long dissent = 0;
-    for (Slot slot : slots) {
+    for (SingleValuedFactor slot : slots) {
       dissent += slot == null ? 0 : slot.dissent();
     }
     return dissent;
@@ -168,7 +172,7 @@ public final class Summary {
   /** How many distinct values rival the commonest, without their own variants. Costs the values. */
   public long rivals() {
     long[] rivals = {0};
-    for (Slot slot : slots) {
+    for (SingleValuedFactor slot : slots) {
       if (slot != null && slot.dissent() > 0) {
         slot.forEachRelation(relation -> rivals[0] += relation.isRivalry() ? 1 : 0);
       }
@@ -263,21 +267,21 @@ public final class Summary {
     }
     circumstances.add(other.circumstances, sign);
     if (other.topics != null) {
-      topics = topics == null ? new Topics() : topics;
+      topics = topics == null ? new TopicFactor() : topics;
       topics.add(other.topics, sign);
     }
     if (other.documents != null) {
-      documents = documents == null ? new Documents() : documents;
+      documents = documents == null ? new DocumentFactor() : documents;
       documents.add(other.documents, sign);
     }
     if (other.ties != null) {
-      ties = ties == null ? new Ties() : ties;
+      ties = ties == null ? new ConstraintFactor() : ties;
       ties.add(other.ties, sign);
     }
     for (int t = 0; t < TRAITS; t++) {
       if (other.has(t)) {
         if (slots[t] == null) {
-          slots[t] = new Slot(weights.noise().get(t));
+          slots[t] = new SingleValuedFactor(weights.noise().get(t));
         }
         slots[t].add(has(t) ? other.slots[t] : other.slotUnder(weights, t), sign);
       }
@@ -287,7 +291,7 @@ public final class Summary {
 
   private void addUpScore() {
     score = prior(size, sources) + circumstances.score() + topical() + documented() + decided();
-    for (Slot slot : slots) {
+    for (SingleValuedFactor slot : slots) {
       score += slot == null ? 0 : slot.score();
     }
   }
@@ -297,7 +301,7 @@ public final class Summary {
     if (mentions <= 1) {
       return 0;
     }
-    SourceCounts mixed = sourcesWith(other, sign);
+    SourcePriorFactor mixed = sourcesWith(other, sign);
     Weights commonest = mixed == null ? weights : mixed.commonest();
     long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
     sum += topicalWith(other, sign) + documentedWith(other, sign);
@@ -307,7 +311,7 @@ public final class Summary {
             : ties.scoreWith(other.ties, sign);
     for (int t = 0; t < TRAITS; t++) {
       if (has(t)) {
-        Slot slot = mixed == null ? slots[t] : slotUnder(commonest, t);
+        SingleValuedFactor slot = mixed == null ? slots[t] : slotUnder(commonest, t);
         sum += other.has(t) ? slot.scoreWith(other.slots[t], sign) : slot.score();
       } else if (other.has(t)) {
         sum += (mixed == null ? other.slots[t] : other.slotUnder(commonest, t)).score();
@@ -340,18 +344,18 @@ public final class Summary {
     return ties == null ? 0 : ties.score();
   }
 
-  private long prior(long mentions, SourceCounts of) {
+  private long prior(long mentions, SourcePriorFactor of) {
     return mentions <= 1 ? 0 : of == null ? weights.prior(mentions) : of.prior();
   }
 
-  private SourceCounts sourcesWith(Summary other, int sign) {
+  private SourcePriorFactor sourcesWith(Summary other, int sign) {
     if (sources == null || other.sources == null) {
       return sources == null ? other.sources : sources;
     }
     return sources.with(other.sources, sign);
   }
 
-  private Slot slotUnder(Weights source, int trait) {
+  private SingleValuedFactor slotUnder(Weights source, int trait) {
     return slots[trait].under(source.noise().get(trait));
   }
 
@@ -378,7 +382,7 @@ public final class Summary {
       return new long[0];
     }
     long[] keys = keySource().all();
-    return documents == null ? keys : documents.addKey(keys, leader(Trait.NAME));
+    return documents == null ? keys : documents.addKey(keys, leader(SingleValuedField.NAME));
   }
 
   /** Of a single mention: the hash of its name, alike for the usual ways to write one name. */
@@ -401,25 +405,25 @@ public final class Summary {
     return keySource().valueHashes();
   }
 
-  /** Its {@link Signature}. */
+  /** Its {@link EntitySignature}. */
   public int signature() {
-    return Signature.of(
-        slots[Trait.NAME.ordinal()],
-        slots[Trait.BIRTH_DATE.ordinal()],
-        slots[Trait.IDENTIFIER.ordinal()]);
+    return EntitySignature.of(
+        slots[SingleValuedField.NAME.ordinal()],
+        slots[SingleValuedField.BIRTH_DATE.ordinal()],
+        slots[SingleValuedField.IDENTIFIER.ordinal()]);
   }
 
-  private Keys keySource() {
-    return new Keys(
+  private BlockingKeys keySource() {
+    return new BlockingKeys(
         weights,
-        leader(Trait.NAME),
-        leader(Trait.BIRTH_DATE),
-        leader(Trait.IDENTIFIER),
+        leader(SingleValuedField.NAME),
+        leader(SingleValuedField.BIRTH_DATE),
+        leader(SingleValuedField.IDENTIFIER),
         circumstances,
         topics);
   }
 
-  private Value leader(Trait trait) {
+  private WeightedValue leader(SingleValuedField trait) {
     return has(trait.ordinal()) ? slots[trait.ordinal()].leader() : null;
   }
 
@@ -490,23 +494,25 @@ public final class Summary {
     }
     int flags = in.count();
     List<Weights> bySource = (flags & 1) == 1 ? persons : companies;
-    Circumstances circumstances =
-        Circumstances.read(in, size, whole == null ? null : whole.circumstances);
-    SourceCounts sources = bySource.size() == 1 ? null : SourceCounts.read(in, size, bySource);
+    MultiValuedFactor circumstances =
+        MultiValuedFactor.read(in, size, whole == null ? null : whole.circumstances);
+    SourcePriorFactor sources =
+        bySource.size() == 1 ? null : SourcePriorFactor.read(in, size, bySource);
     Weights weights = sources == null ? bySource.get(0) : sources.commonest();
     Summary summary = new Summary(weights, size, circumstances);
     summary.sources = sources;
     if ((flags & WITH_TOPICS) != 0) {
-      summary.topics = Topics.read(in, whole == null ? null : whole.topics);
+      summary.topics = TopicFactor.read(in, whole == null ? null : whole.topics);
     }
     if ((flags & DOCUMENTED) != 0) {
-      summary.documents = Documents.read(in, whole == null ? null : whole.documents);
+      summary.documents = DocumentFactor.read(in, whole == null ? null : whole.documents);
     }
-    summary.ties = (flags & TIED) == 0 ? null : Ties.of(in.longs());
+    summary.ties = (flags & TIED) == 0 ? null : ConstraintFactor.of(in.longs());
     for (int t = 0; t < TRAITS; t++) {
       if ((flags & 2 << t) != 0) {
         summary.slots[t] =
-            Slot.read(in, weights.noise().get(t), size == 1, whole == null ? null : whole.slots[t]);
+            SingleValuedFactor.read(
+                in, weights.noise().get(t), size == 1, whole == null ? null : whole.slots[t]);
       }
     }
     summary.addUpScore();

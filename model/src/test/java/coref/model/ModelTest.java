@@ -1,7 +1,7 @@
 package coref.model;
 
-import static coref.model.Register.company;
-import static coref.model.Register.person;
+import static coref.model.TestRegister.company;
+import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelTest {
-  private static final List<Mention> CORPUS = new Register(1).households(400);
-  private static final Model MODEL = Register.fit(CORPUS);
+  private static final List<Mention> CORPUS = new TestRegister(1).households(400);
+  private static final Model MODEL = TestRegister.fit(CORPUS);
   private static final String[] HOME = {"address", "12 Quarry Road", "postcode", "LS1 4AB"};
 
   private static long gain(Model model, Mention one, Mention other) {
@@ -140,41 +140,42 @@ class ModelTest {
         Collections.nCopies(3, person("John Okafor", home("birth_date", "1950-03-02")));
     List<Mention> son =
         Collections.nCopies(3, person("John Okafor", home("birth_date", "1981-11-25")));
-    assertThat(Register.sum(MODEL, father).gain(Register.sum(MODEL, son))).isNegative();
+    assertThat(TestRegister.sum(MODEL, father).gain(TestRegister.sum(MODEL, son))).isNegative();
   }
 
   @Test
   void anInitialDoesNotBridgeTwoNames() {
     List<Mention> john = new ArrayList<>(Collections.nCopies(5, person("J. Okafor", HOME)));
     Summary jane = MODEL.summarize(person("Jane Okafor", HOME));
-    assertThat(Register.sum(MODEL, john).gain(jane)).isPositive();
+    assertThat(TestRegister.sum(MODEL, john).gain(jane)).isPositive();
     john.addAll(Collections.nCopies(2, person("John Okafor", HOME)));
-    assertThat(Register.sum(MODEL, john).gain(jane)).isNegative();
+    assertThat(TestRegister.sum(MODEL, john).gain(jane)).isNegative();
   }
 
   @Test
   void onlyAnIdentifierProvesARenaming() {
     for (boolean proven : new boolean[] {true, false}) {
       String[] attrs = proven ? home("identifier", "07712345") : HOME;
-      Summary before = Register.sum(MODEL, Collections.nCopies(20, company("Zenith Ltd", attrs)));
-      Summary after = Register.sum(MODEL, Collections.nCopies(20, company("Nadir Ltd", attrs)));
+      Summary before =
+          TestRegister.sum(MODEL, Collections.nCopies(20, company("Zenith Ltd", attrs)));
+      Summary after = TestRegister.sum(MODEL, Collections.nCopies(20, company("Nadir Ltd", attrs)));
       assertThat(before.gain(after) > 0).isEqualTo(proven);
     }
   }
 
   @Test
   void aStandInIdentifierDrawsNobodyTogether() {
-    Register register = new Register(4);
+    TestRegister register = new TestRegister(4);
     List<Mention> corpus = new ArrayList<>(CORPUS);
     for (int i = 0; i < 50; i++) {
       corpus.add(company(register.word() + " Ltd", "identifier", "70000001"));
     }
-    Model model = Register.fit(corpus);
+    Model model = TestRegister.fit(corpus);
     Summary one =
-        Register.sum(
+        TestRegister.sum(
             model, Collections.nCopies(300, company("Zenith Ltd", "identifier", "70000001")));
     Summary other =
-        Register.sum(
+        TestRegister.sum(
             model, Collections.nCopies(300, company("Nadir Ltd", "identifier", "70000001")));
     assertThat(one.gain(other)).isNegative();
   }
@@ -182,9 +183,9 @@ class ModelTest {
   @Test
   void relativesAreStillToldApartAmongBillions() {
     // The sample of a vast corpus: the same mentions, and the count of those that were not kept.
-    Sample sample = Register.sample(CORPUS);
+    TrainingSample sample = TestRegister.sample(CORPUS);
     sample.merge(notKept(2_000_000_000L, 1_000_000_000L));
-    Model model = Model.fit(sample, Register::partition);
+    Model model = Model.fit(sample, TestRegister::partition);
     String[] all = home("email", "jo@okafor.example", "birth_date", "1950-03-02");
     assertThat(gain(model, person("John Okafor", all), person("John Okafor", all))).isPositive();
     assertThat(gain(model, person("John Okafor", all), person("Mary Okafor", all))).isNegative();
@@ -199,17 +200,17 @@ class ModelTest {
     for (int i = 0; i < people * mentionsOfEach; i++) {
       corpus.add(serialNamesake("m" + i, i % people, i % people / bornEachDay));
     }
-    Model model = Register.fit(corpus);
-    int[] entityOf = Register.partition(model, corpus.stream().map(model::summarize).toList());
+    Model model = TestRegister.fit(corpus);
+    int[] entityOf = TestRegister.partition(model, corpus.stream().map(model::summarize).toList());
     assertThat(Arrays.stream(entityOf).distinct()).hasSize(people);
   }
 
   @Test
   void aNearIdentifierIsEvidenceOnlyWhereItIsNobodysOwn() {
     // The same numbers: all that there are, or a thin sample of a billion.
-    Sample sample = Register.sample(CORPUS);
+    TrainingSample sample = TestRegister.sample(CORPUS);
     sample.merge(notKept(3_000_000_000L, 0));
-    Model vast = Model.fit(sample, Register::partition);
+    Model vast = Model.fit(sample, TestRegister::partition);
     Mention one = person("John Okafor", "identifier", "418272951");
     Mention near = person("John Okafor", "identifier", "418372951");
     Mention far = person("John Okafor", "identifier", "730561184");
@@ -225,7 +226,7 @@ class ModelTest {
 
   /** A part of a sample that only counts mentions, as if the corpus were that much larger. */
   private static byte[] notKept(long persons, long companies) {
-    byte[] empty = new Sample(1).toBytes();
+    byte[] empty = new TrainingSample(1).toBytes();
     return new ByteWriter()
         .varint(persons)
         .varint(companies)
@@ -245,20 +246,20 @@ class ModelTest {
 
   @Test
   void aNameThatManyShareProvesLessThanOneThatNobodyDoes() {
-    Register register = new Register(2);
+    TestRegister register = new TestRegister(2);
     List<Mention> corpus = new ArrayList<>(CORPUS);
     for (int i = 0; i < 200; i++) {
       corpus.add(
           person("Maria Okafor", "birth_date", register.date(), "identifier", register.number()));
     }
-    Model model = Register.fit(corpus);
+    Model model = TestRegister.fit(corpus);
     assertThat(gain(MODEL, person("Maria Okafor"), person("Maria Okafor"))).isPositive();
     assertThat(gain(model, person("Maria Okafor"), person("Maria Okafor"))).isNegative();
   }
 
   @Test
   void theOddsAgainstAMatchGrowWithTheCorpus() {
-    Model larger = Register.fit(new Register(1).households(1600));
+    Model larger = TestRegister.fit(new TestRegister(1).households(1600));
     Mention common = person("John", "city", "City1");
     assertThat(gain(larger, common, common))
         .isLessThan(gain(MODEL, common, common) - FixedPoint.NAT);
@@ -266,7 +267,7 @@ class ModelTest {
 
   @Test
   void identifiersThatChangeWithEachFilingAreIgnored() {
-    Register register = new Register(3);
+    TestRegister register = new TestRegister(3);
     List<Mention> corpus = new ArrayList<>();
     for (Mention mention : CORPUS) {
       Map<String, String> attrs = new HashMap<>(mention.attrs());
@@ -276,13 +277,13 @@ class ModelTest {
     Mention one = person("John Okafor", "identifier", "418272951");
     Mention other = person("John Okafor", "identifier", "555000111");
     assertThat(gain(MODEL, one, other)).isNegative();
-    assertThat(gain(Register.fit(corpus), one, other)).isPositive();
+    assertThat(gain(TestRegister.fit(corpus), one, other)).isPositive();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10, 300})
   void aModelOfATinyCorpusJudgesWhatItNeverSaw(int mentions) {
-    Model model = Register.fit(CORPUS.subList(0, mentions));
+    Model model = TestRegister.fit(CORPUS.subList(0, mentions));
     Mention maria = person("Maria Okafor", "birth_date", "1971-04-09", "vessel", "Aurora");
     assertThat(gain(model, maria, person("M. Okafor", "birth_date", "9 April 1971"))).isPositive();
     assertThat(gain(model, maria, person("Maria Okafor", "vessel", "Aurora")))
@@ -322,14 +323,14 @@ class ModelTest {
     for (int i = 0; i < mentions; i++) {
       corpus.add(new Mention("m" + i, null, maria.type(), maria.name(), maria.attrs(), null));
     }
-    assertThat(gain(Register.fit(corpus), maria, maria)).isPositive();
+    assertThat(gain(TestRegister.fit(corpus), maria, maria)).isPositive();
   }
 
   @Test
   void theFitDoesNotDependOnTheOrderOfMentions() {
     List<Mention> shuffled = new ArrayList<>(CORPUS);
-    Collections.shuffle(shuffled, new Register(Register.seed()).random);
-    assertThat(Register.fit(shuffled).toBytes()).isEqualTo(MODEL.toBytes());
+    Collections.shuffle(shuffled, new TestRegister(TestRegister.seed()).random);
+    assertThat(TestRegister.fit(shuffled).toBytes()).isEqualTo(MODEL.toBytes());
   }
 
   @Test
@@ -339,7 +340,8 @@ class ModelTest {
         CORPUS.stream().filter(mention -> mention.type() == Mention.Type.PERSON).toList();
     assertThat(read.version()).isEqualTo(MODEL.version());
     assertThat(read.corpusSize()).isEqualTo(CORPUS.size());
-    assertThat(Register.sum(read, people).terms()).isEqualTo(Register.sum(MODEL, people).terms());
+    assertThat(TestRegister.sum(read, people).terms())
+        .isEqualTo(TestRegister.sum(MODEL, people).terms());
   }
 
   @Test

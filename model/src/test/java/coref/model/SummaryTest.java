@@ -1,14 +1,14 @@
 package coref.model;
 
-import static coref.model.Register.company;
-import static coref.model.Register.person;
+import static coref.model.TestRegister.company;
+import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
-import coref.model.factors.Ties;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,9 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SummaryTest {
-  private static final Model MODEL = Register.fit(new Register(1).households(200));
+  private static final Model MODEL = TestRegister.fit(new TestRegister(1).households(200));
 
-  private final Register register = new Register(Register.seed());
+  private final TestRegister register = new TestRegister(TestRegister.seed());
 
   /** Many mentions of a few look-alikes, with ties and rivals, and some strangers. */
   private List<Mention> jumble(Mention.Type type, int count) {
@@ -78,7 +78,7 @@ class SummaryTest {
       List<Mention> from = adding ? outside : inside;
       Collections.shuffle(from, register.random);
       List<Mention> moving = from.subList(0, Math.min(from.size(), 1 + register.random.nextInt(8)));
-      Summary part = Register.sum(MODEL, moving);
+      Summary part = TestRegister.sum(MODEL, moving);
       (adding ? inside : outside).addAll(moving);
       moving.clear();
 
@@ -95,7 +95,7 @@ class SummaryTest {
       }
 
       Collections.shuffle(inside, register.random);
-      Summary anew = Register.sum(MODEL, inside);
+      Summary anew = TestRegister.sum(MODEL, inside);
       assertThat(entity.score()).isEqualTo(expected).isEqualTo(anew.score());
       assertThat(entity.dissent()).isEqualTo(anew.dissent());
       assertThat(bytes(entity)).isEqualTo(bytes(anew));
@@ -116,12 +116,12 @@ class SummaryTest {
   @EnumSource
   void aDecisionCountsInTheEntityThatHoldsBothOfItsMentions(Decision.Kind kind) {
     Decision decision = new Decision(kind, "b", "a");
-    long weight = kind == Decision.Kind.SAME ? Ties.WEIGHT : -Ties.WEIGHT;
+    long weight = kind == Decision.Kind.SAME ? ConstraintFactor.WEIGHT : -ConstraintFactor.WEIGHT;
     List<Mention> mentions = jumble(Mention.Type.PERSON, 3);
-    Summary plain = Register.sum(MODEL, mentions);
+    Summary plain = TestRegister.sum(MODEL, mentions);
     Summary a = copy(MODEL.summarize(mentions.get(0)).tie(new long[] {decision.tie("a")}));
     Summary b = copy(MODEL.summarize(mentions.get(1)).tie(new long[] {decision.tie("b")}));
-    Summary entity = Register.sum(MODEL, mentions.subList(2, 3));
+    Summary entity = TestRegister.sum(MODEL, mentions.subList(2, 3));
 
     entity.add(a);
     long held = plain.hold(MODEL.summarize(mentions.get(1))) + weight;
@@ -136,7 +136,7 @@ class SummaryTest {
     both.add(a);
     both.add(b);
     assertThat(entity.hold(both))
-        .isEqualTo(plain.hold(Register.sum(MODEL, mentions.subList(0, 2))));
+        .isEqualTo(plain.hold(TestRegister.sum(MODEL, mentions.subList(0, 2))));
     entity.remove(both);
     assertThat(bytes(entity)).isEqualTo(bytes(MODEL.summarize(mentions.get(2))));
   }
@@ -146,12 +146,13 @@ class SummaryTest {
   void sixtyMillionMentionsAreCountedExactlyAndOutweighNoDecision() {
     Summary one = MODEL.summarize(jumble(Mention.Type.COMPANY, 1).get(0));
     Summary giant =
-        Register.sum(MODEL, List.of(company("Apex Ltd", "identifier", "7654321", "city", "Ely")));
+        TestRegister.sum(
+            MODEL, List.of(company("Apex Ltd", "identifier", "7654321", "city", "Ely")));
     while (giant.size() < 60_000_000) {
       Summary half = copy(giant);
       long gain = giant.gain(half);
       giant.add(half);
-      assertThat(gain).isLessThan(Ties.WEIGHT / 2);
+      assertThat(gain).isLessThan(ConstraintFactor.WEIGHT / 2);
       assertThat(copy(giant).score()).isEqualTo(giant.score()).isEqualTo(2 * half.score() + gain);
       byte[] before = bytes(giant);
       giant.add(one);
@@ -164,8 +165,8 @@ class SummaryTest {
   @Test
   void gainIsTheSameFromEitherSide() {
     for (int i = 0; i < 200; i++) {
-      Summary one = Register.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
-      Summary other = Register.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
+      Summary one = TestRegister.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
+      Summary other = TestRegister.sum(MODEL, jumble(Mention.Type.PERSON, 1 + i % 6));
       assertThat(one.gain(other)).isEqualTo(other.gain(one));
     }
   }
@@ -174,14 +175,14 @@ class SummaryTest {
   void aGainAboveAFloorIsExactAndHardlyEverOverlooked() {
     // It is a rate, so the households are always the same ones.
     List<Mention> people =
-        new Register(2)
+        new TestRegister(2)
             .households(100).stream().filter(m -> m.type() == Mention.Type.PERSON).toList();
     int gains = 0;
     int overlooked = 0;
     for (int i = 0; i + 12 < people.size(); i++) {
-      Summary one = Register.sum(MODEL, people.subList(i, i + 1 + i % 2));
+      Summary one = TestRegister.sum(MODEL, people.subList(i, i + 1 + i % 2));
       for (int j = i + 2; j < i + 10; j++) {
-        Summary other = Register.sum(MODEL, people.subList(j, j + 1 + j % 2));
+        Summary other = TestRegister.sum(MODEL, people.subList(j, j + 1 + j % 2));
         long floor = (j % 5 - 2L) * FixedPoint.NAT;
         long gain = one.gain(other);
         long above = one.gainAbove(other, floor);
@@ -196,16 +197,16 @@ class SummaryTest {
   @Test
   void aLargeEntityWithManyRareValuesForgetsThemAgain() {
     List<Mention> inside = jumble(Mention.Type.PERSON, 3000);
-    Summary entity = Register.sum(MODEL, inside);
+    Summary entity = TestRegister.sum(MODEL, inside);
     while (inside.size() > 1) {
       List<Mention> leaving = inside.subList(inside.size() * 2 / 3, inside.size());
       leaving.forEach(mention -> entity.remove(MODEL.summarize(mention)));
-      entity.add(Register.sum(MODEL, leaving));
-      entity.remove(Register.sum(MODEL, leaving));
+      entity.add(TestRegister.sum(MODEL, leaving));
+      entity.remove(TestRegister.sum(MODEL, leaving));
       leaving.clear();
-      assertThat(entity.score()).isEqualTo(Register.sum(MODEL, inside).score());
+      assertThat(entity.score()).isEqualTo(TestRegister.sum(MODEL, inside).score());
     }
-    assertThat(bytes(entity)).isEqualTo(bytes(Register.sum(MODEL, inside)));
+    assertThat(bytes(entity)).isEqualTo(bytes(TestRegister.sum(MODEL, inside)));
   }
 
   @Test

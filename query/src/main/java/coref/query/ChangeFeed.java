@@ -4,33 +4,33 @@ import static coref.query.index.EntityChange.KINDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.codec.ByteReader;
+import coref.query.index.ChangeHistory;
 import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Kind;
-import coref.query.index.History;
-import coref.query.results.Cursor;
-import coref.query.results.Page;
-import coref.query.shard.Asker;
-import coref.query.shard.HistoryRow;
+import coref.query.results.PageCursor;
+import coref.query.results.ResultPage;
+import coref.query.shard.ChangeHistoryQuery;
+import coref.query.shard.ShardClient;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads the {@link History} epoch by epoch, in each kind by kind, and in each shard by shard. Any
- * later snapshot has the same history, so a cursor outlives its epoch.
+ * Reads the {@link ChangeHistory} epoch by epoch, in each kind by kind, and in each shard by shard.
+ * Any later snapshot has the same history, so a cursor outlives its epoch.
  */
 public final class ChangeFeed {
   /** How many lists a page looks at before it ends short. */
   private static final int MOST_LISTS = 1024;
 
   /** A page ends with the change that brings its shares to this many. */
-  static final int MAX_PAGE_SHARES = 10 * History.MAX_SHARES;
+  static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
 
   private final long from;
   private final long to;
   private final int kinds;
-  private final Place start;
+  private final FeedPosition start;
 
   /**
    * Where the feed goes on.
@@ -38,9 +38,9 @@ public final class ChangeFeed {
    * @param list the number of a list of one kind, in one epoch and shard, counted from the first
    * @param skip how many of the row's changes have been given
    */
-  private record Place(long list, int row, int skip) {}
+  private record FeedPosition(long list, int row, int skip) {}
 
-  private ChangeFeed(long from, long to, int kinds, Place start) {
+  private ChangeFeed(long from, long to, int kinds, FeedPosition start) {
     this.from = from;
     this.to = to;
     this.kinds = kinds;
@@ -50,27 +50,30 @@ public final class ChangeFeed {
   /** The changes of these kinds that the epochs after {@code from} made, up to {@code to}. */
   public static ChangeFeed of(long from, long to, Collection<Kind> kinds) {
     int mask = kinds.stream().distinct().mapToInt(kind -> 1 << kind.code()).sum();
-    return new ChangeFeed(from, to, mask, new Place(0, 0, 0));
+    return new ChangeFeed(from, to, mask, new FeedPosition(0, 0, 0));
   }
 
   /** The rest of the feed that gave the cursor. */
-  public static ChangeFeed after(Cursor cursor) {
+  public static ChangeFeed after(PageCursor cursor) {
     // The sign tells it from an entity's id, and the kinds from the other listings.
     long listing = ~cursor.listing();
     long from = listing & 0xFFFF_FFFFL;
     long kinds = listing >> 32;
     if (kinds < 1 || kinds >= 1 << KINDS.size() || from > cursor.epoch()) {
-      throw Cursor.refused();
+      throw PageCursor.refused();
     }
-    long row = cursor.position() / History.ROW_CHANGES;
-    int skip = (int) (cursor.position() % History.ROW_CHANGES);
-    Place place = new Place(row >> History.ROW_BITS, (int) (row % (1 << History.ROW_BITS)), skip);
+    long row = cursor.position() / ChangeHistory.ROW_CHANGES;
+    int skip = (int) (cursor.position() % ChangeHistory.ROW_CHANGES);
+    FeedPosition place =
+        new FeedPosition(
+            row >> ChangeHistory.ROW_BITS, (int) (row % (1 << ChangeHistory.ROW_BITS)), skip);
     return new ChangeFeed(from, cursor.epoch(), (int) kinds, place);
   }
 
-  private Cursor cursorAt(Place place) {
-    long position = (place.list << History.ROW_BITS | place.row) * History.ROW_CHANGES + place.skip;
-    return new Cursor(to, ~((long) kinds << 32 | from), position);
+  private PageCursor cursorAt(FeedPosition place) {
+    long position =
+        (place.list << ChangeHistory.ROW_BITS | place.row) * ChangeHistory.ROW_CHANGES + place.skip;
+    return new PageCursor(to, ~((long) kinds << 32 | from), position);
   }
 
   public long from() {
@@ -81,13 +84,13 @@ public final class ChangeFeed {
     return to;
   }
 
-  CompletableFuture<Page<EntityChange>> read(Asker asker, int limit) {
-    return new Reading(asker, limit).from(start, 1);
+  CompletableFuture<ResultPage<EntityChange>> read(ShardClient asker, int limit) {
+    return new PageReader(asker, limit).from(start, 1);
   }
 
   /** One page. */
-  private final class Reading {
-    private final Asker asker;
+  private final class PageReader {
+    private final ShardClient asker;
     private final int limit;
     private final int shards;
     private final List<Kind> wanted =
@@ -95,39 +98,39 @@ public final class ChangeFeed {
     private final List<EntityChange> found = new ArrayList<>();
     private int shares;
 
-    Reading(Asker asker, int limit) {
+    PageReader(ShardClient asker, int limit) {
       this.asker = asker;
       this.limit = limit;
       this.shards = asker.sharding().shards();
     }
 
     /** Most lists are short or empty, so it asks for more and more at once until one is long. */
-    CompletableFuture<Page<EntityChange>> from(Place place, int lists) {
+    CompletableFuture<ResultPage<EntityChange>> from(FeedPosition place, int lists) {
       long end = (to - from) * wanted.size() * shards;
       if (place.list >= end) {
-        return completedFuture(new Page<>(found, null));
+        return completedFuture(new ResultPage<>(found, null));
       }
       if (isFull() || place.list - start.list >= MOST_LISTS) {
-        return completedFuture(new Page<>(found, cursorAt(place)));
+        return completedFuture(new ResultPage<>(found, cursorAt(place)));
       }
-      List<HistoryRow> rows = new ArrayList<>();
+      List<ChangeHistoryQuery> rows = new ArrayList<>();
       for (long list = place.list; list < Math.min(end, place.list + lists); list++) {
         int row = list == place.list ? place.row : 0;
         int shard = (int) (list % shards);
         rows.add(
-            new HistoryRow(
-                History.keyOf(asker.sharding(), shard, epochOf(list), kindOf(list), row)));
+            new ChangeHistoryQuery(
+                ChangeHistory.keyOf(asker.sharding(), shard, epochOf(list), kindOf(list), row)));
       }
       return asker.askAll(rows).thenCompose(answers -> take(place, answers));
     }
 
-    private CompletableFuture<Page<EntityChange>> take(
-        Place place, List<HistoryRow.Answer> answers) {
-      for (HistoryRow.Answer answer : answers) {
+    private CompletableFuture<ResultPage<EntityChange>> take(
+        FeedPosition place, List<ChangeHistoryQuery.Answer> answers) {
+      for (ChangeHistoryQuery.Answer answer : answers) {
         ByteReader in = new ByteReader(answer.row());
         for (int index = 0; in.hasMore(); index++) {
           if (isFull()) {
-            return from(new Place(place.list, place.row, index), 1);
+            return from(new FeedPosition(place.list, place.row, index), 1);
           }
           EntityChange change = EntityChange.readFrom(epochOf(place.list), kindOf(place.list), in);
           if (index >= place.skip) {
@@ -136,9 +139,9 @@ public final class ChangeFeed {
           }
         }
         if (answer.more()) {
-          return from(new Place(place.list, place.row + 1, 0), 1);
+          return from(new FeedPosition(place.list, place.row + 1, 0), 1);
         }
-        place = new Place(place.list + 1, 0, 0);
+        place = new FeedPosition(place.list + 1, 0, 0);
       }
       return from(place, 4 * answers.size());
     }

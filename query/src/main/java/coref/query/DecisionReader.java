@@ -1,17 +1,17 @@
 package coref.query;
 
-import coref.inference.schema.Ids;
-import coref.inference.stages.decisions.Docket;
-import coref.inference.stages.decisions.Verdict;
-import coref.inference.stages.decisions.Verdict.Status;
+import coref.inference.schema.EntityIds;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionState.Status;
+import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
-import coref.query.results.Chunk;
-import coref.query.results.Cursor;
 import coref.query.results.HandleRange;
-import coref.query.results.Page;
-import coref.query.shard.Asker;
-import coref.query.shard.VerdictsFrom;
-import coref.query.shard.VerdictsFrom.Wanted;
+import coref.query.results.LineChunk;
+import coref.query.results.PageCursor;
+import coref.query.results.ResultPage;
+import coref.query.shard.DecisionsQuery;
+import coref.query.shard.DecisionsQuery.DecisionFilter;
+import coref.query.shard.ShardClient;
 import coref.store.export.DecisionJson;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -25,17 +25,17 @@ public final class DecisionReader {
 
   private static final int LINES = 256;
 
-  private final Asker asker;
+  private final ShardClient asker;
 
-  DecisionReader(Asker asker) {
+  DecisionReader(ShardClient asker) {
     this.asker = asker;
   }
 
   /** What has become of the decision, if it was ever made. */
-  public CompletableFuture<Optional<Verdict>> verdict(Decision decision) {
-    Wanted wanted = new Wanted(decision.mentions(), null, HandleRange.ALL);
+  public CompletableFuture<Optional<DecisionState>> verdict(Decision decision) {
+    DecisionFilter wanted = new DecisionFilter(decision.mentions(), null, HandleRange.ALL);
     return asker
-        .ask(new VerdictsFrom(Docket.HOME, wanted, Decision.Kind.values().length))
+        .ask(new DecisionsQuery(DecisionStore.HOME, wanted, Decision.Kind.values().length))
         .thenApply(
             found ->
                 found.verdicts().stream().filter(one -> one.decision().equals(decision)).findAny());
@@ -46,22 +46,24 @@ public final class DecisionReader {
    *
    * @param mention or null for any, as is {@code status}
    */
-  public CompletableFuture<Page<Verdict>> page(
-      String mention, Status status, int limit, Cursor cursor) {
-    if (cursor != null && (cursor.listing() != LISTING || cursor.position() > Docket.END)) {
-      throw Cursor.refused();
+  public CompletableFuture<ResultPage<DecisionState>> page(
+      String mention, Status status, int limit, PageCursor cursor) {
+    if (cursor != null && (cursor.listing() != LISTING || cursor.position() > DecisionStore.END)) {
+      throw PageCursor.refused();
     }
-    Wanted wanted =
-        new Wanted(mention == null ? List.of() : List.of(mention), status, HandleRange.ALL);
+    DecisionFilter wanted =
+        new DecisionFilter(mention == null ? List.of() : List.of(mention), status, HandleRange.ALL);
     return asker
-        .ask(new VerdictsFrom(cursor == null ? Docket.HOME : cursor.position(), wanted, limit))
+        .ask(
+            new DecisionsQuery(
+                cursor == null ? DecisionStore.HOME : cursor.position(), wanted, limit))
         .thenApply(
             found ->
-                new Page<>(
+                new ResultPage<>(
                     found.verdicts(),
-                    found.next() == Ids.NONE
+                    found.next() == EntityIds.NONE
                         ? null
-                        : new Cursor(asker.epoch(), LISTING, found.next())));
+                        : new PageCursor(asker.epoch(), LISTING, found.next())));
   }
 
   /**
@@ -69,16 +71,18 @@ public final class DecisionReader {
    *
    * @param rest {@link HandleRange#ALL} at first, and then what the chunk before has left
    */
-  public CompletableFuture<Chunk> lines(HandleRange mentions, HandleRange rest) {
+  public CompletableFuture<LineChunk> lines(HandleRange mentions, HandleRange rest) {
     return asker
-        .ask(new VerdictsFrom(rest.first(), new Wanted(List.of(), null, mentions), LINES))
+        .ask(new DecisionsQuery(rest.first(), new DecisionFilter(List.of(), null, mentions), LINES))
         .thenApply(
             found -> {
               ByteArrayOutputStream lines = new ByteArrayOutputStream();
               found.verdicts().forEach(verdict -> lines.writeBytes(DecisionJson.toLine(verdict)));
               HandleRange left =
-                  found.next() == Ids.NONE ? null : new HandleRange(found.next(), Docket.END);
-              return new Chunk(lines.toByteArray(), left);
+                  found.next() == EntityIds.NONE
+                      ? null
+                      : new HandleRange(found.next(), DecisionStore.END);
+              return new LineChunk(lines.toByteArray(), left);
             });
   }
 }

@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
-import coref.query.Scorer.Fit;
-import coref.query.SnapshotReader.Hit;
-import coref.query.index.Entity;
+import coref.query.MentionScorer.EntityScore;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.index.EntityPreview;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,19 +17,20 @@ import java.util.concurrent.CompletableFuture;
  * Finds the entity that a row of somebody's table is about. The row is scored as a mention would
  * be, so its other columns count as evidence, for or against, and exclude nobody.
  */
-public record Reconciler(SnapshotReader reader, Scorer scorer) {
+public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** The most that a row can ask for, and how many of a name are scored however few it does. */
   public static final int MOST_CANDIDATES = 20;
 
   /** A row: what it could be, and what it says. */
-  public record Row(List<Mention.Type> types, String name, Map<String, String> attrs, int limit) {}
+  public record ReconciliationRow(
+      List<Mention.Type> types, String name, Map<String, String> attrs, int limit) {}
 
   /** {@code chance} is the model's, that the row is of this entity and of no other or new one. */
-  public record Candidate(Fit fit, double chance) {}
+  public record RankedMatch(EntityScore fit, double chance) {}
 
   /** The likeliest first. */
-  public CompletableFuture<List<Candidate>> candidates(Row row) {
-    List<Fit> fits = new ArrayList<>();
+  public CompletableFuture<List<RankedMatch>> candidates(ReconciliationRow row) {
+    List<EntityScore> fits = new ArrayList<>();
     CompletableFuture<?> found = completedFuture(null);
     for (Mention.Type type : row.name.isBlank() ? List.<Mention.Type>of() : row.types) {
       found = found.thenCompose(before -> fits(row, type)).thenAccept(fits::addAll);
@@ -38,11 +39,11 @@ public record Reconciler(SnapshotReader reader, Scorer scorer) {
   }
 
   /** Entities of a like name, and any other that the row would join. */
-  private CompletableFuture<List<Fit>> fits(Row row, Mention.Type type) {
+  private CompletableFuture<List<EntityScore>> fits(ReconciliationRow row, Mention.Type type) {
     Mention mention = new Mention("", null, type, row.name, row.attrs, null);
     return reader
-        .search(new NameQuery(row.name, type, Map.of(), MOST_CANDIDATES, /* similar= */ true))
-        .thenApply(hits -> hits.stream().map(Hit::entity).map(Entity::id).toList())
+        .search(new SearchRequest(row.name, type, Map.of(), MOST_CANDIDATES, /* similar= */ true))
+        .thenApply(hits -> hits.stream().map(SearchHit::entity).map(EntityPreview::id).toList())
         .thenCompose(
             named ->
                 scorer
@@ -55,13 +56,13 @@ public record Reconciler(SnapshotReader reader, Scorer scorer) {
   }
 
   /** A gain is the log odds against the row's being of a new entity. */
-  private static List<Candidate> weigh(List<Fit> fits, int limit) {
-    long top = Math.max(0, fits.stream().mapToLong(Fit::gain).max().orElse(0));
+  private static List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
+    long top = Math.max(0, fits.stream().mapToLong(EntityScore::gain).max().orElse(0));
     double all = odds(-top) + fits.stream().mapToDouble(fit -> odds(fit.gain() - top)).sum();
     return fits.stream()
-        .sorted(Comparator.comparingLong(Fit::gain).reversed())
+        .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
         .limit(limit)
-        .map(fit -> new Candidate(fit, odds(fit.gain() - top) / all))
+        .map(fit -> new RankedMatch(fit, odds(fit.gain() - top) / all))
         .toList();
   }
 

@@ -2,27 +2,27 @@ package coref.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.inference.schema.Ids;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
-import coref.query.index.Entity;
 import coref.query.index.EntityChange;
-import coref.query.index.SearchWords;
-import coref.query.results.Chunk;
+import coref.query.index.EntityPreview;
+import coref.query.index.SearchTokenizer;
 import coref.query.results.Conflict;
-import coref.query.results.Cursor;
 import coref.query.results.HandleRange;
-import coref.query.results.Page;
+import coref.query.results.LineChunk;
+import coref.query.results.PageCursor;
 import coref.query.results.QuarantinedMention;
-import coref.query.results.Resolved;
-import coref.query.shard.Asker;
-import coref.query.shard.ConflictsFrom;
-import coref.query.shard.LinesOf;
-import coref.query.shard.MentionById;
-import coref.query.shard.QuarantinedFrom;
-import coref.query.shard.Shards;
+import coref.query.results.ResolvedMention;
+import coref.query.results.ResultPage;
+import coref.query.shard.ConflictsQuery;
+import coref.query.shard.ExportLinesQuery;
+import coref.query.shard.MentionByIdQuery;
+import coref.query.shard.QuarantineQuery;
+import coref.query.shard.ShardClient;
+import coref.query.shard.ShardTransport;
 import coref.store.export.ExportFile;
 import coref.store.snapshot.Manifest;
 import java.util.ArrayList;
@@ -43,26 +43,26 @@ public final class SnapshotReader {
   private static final long QUARANTINE_LISTING = -2;
 
   /** An entity, under its present id, and a page of its mentions. */
-  public record Listing(Entity entity, Page<Mention> mentions) {}
+  public record EntityListing(EntityPreview entity, ResultPage<Mention> mentions) {}
 
   /** An entity that a search found. {@code score} is 100 if it has the very name, else lower. */
-  public record Hit(Entity entity, int score) {}
+  public record SearchHit(EntityPreview entity, int score) {}
 
-  private final Asker asker;
-  private final Resolution resolution;
+  private final ShardClient asker;
+  private final ResolutionState resolution;
 
-  public SnapshotReader(Manifest manifest, Shards shards) {
-    this.asker = new Asker(manifest.epoch(), manifest.sharding(), shards);
+  public SnapshotReader(Manifest manifest, ShardTransport shards) {
+    this.asker = new ShardClient(manifest.epoch(), manifest.sharding(), shards);
     this.resolution = manifest.resolution();
   }
 
   /** Loads the tables that a search in another script needs, so that the first does not wait. */
   public static void warmUp() {
-    var unused = SearchWords.of("Жуков 王伟");
+    var unused = SearchTokenizer.of("Жуков 王伟");
   }
 
-  public CompletableFuture<Optional<Resolved>> mention(String id) {
-    return asker.ask(new MentionById(id));
+  public CompletableFuture<Optional<ResolvedMention>> mention(String id) {
+    return asker.ask(new MentionByIdQuery(id));
   }
 
   /**
@@ -70,26 +70,27 @@ public final class SnapshotReader {
    *
    * @param cursor null for the first page. Otherwise this has to be the reader of its epoch
    */
-  public CompletableFuture<Optional<Listing>> entity(String id, int limit, Cursor cursor) {
+  public CompletableFuture<Optional<EntityListing>> entity(
+      String id, int limit, PageCursor cursor) {
     checkLimit(limit, MAX_LIMIT);
     check(cursor, cursor == null || cursor.position() < resolution.mentions());
-    return new EntityPage(asker, limit, cursor).read(Ids.parse(id));
+    return new EntityPageReader(asker, limit, cursor).read(EntityIds.parse(id));
   }
 
   /** The best entities first. */
-  public CompletableFuture<List<Hit>> search(NameQuery query) {
-    return new Search(asker, query).run();
+  public CompletableFuture<List<SearchHit>> search(SearchRequest query) {
+    return new EntitySearch(asker, query).run();
   }
 
   /** A page of the feed, whose epochs this snapshot has to include. It may be short, or empty. */
-  public CompletableFuture<Page<EntityChange>> changes(ChangeFeed feed, int limit) {
+  public CompletableFuture<ResultPage<EntityChange>> changes(ChangeFeed feed, int limit) {
     checkLimit(limit, MAX_LIMIT);
     return feed.read(asker, limit);
   }
 
   /** With this snapshot's model. */
-  public Scorer scorer(Model model, EntitySums sums) {
-    return new Scorer(asker, model, sums);
+  public MentionScorer scorer(Model model, EntitySummaryCache sums) {
+    return new MentionScorer(asker, model, sums);
   }
 
   public DecisionReader decisions() {
@@ -97,20 +98,22 @@ public final class SnapshotReader {
   }
 
   /** A page of the conflicts. The last page may be empty. */
-  public CompletableFuture<Page<Conflict>> conflicts(int limit, Cursor cursor) {
+  public CompletableFuture<ResultPage<Conflict>> conflicts(int limit, PageCursor cursor) {
     checkLimit(limit, MAX_LIMIT);
-    check(cursor, cursor == null || cursor.listing() == Ids.NONE);
+    check(cursor, cursor == null || cursor.listing() == EntityIds.NONE);
     long from = cursor == null ? 0 : cursor.position();
-    return conflicts(new ConflictsFrom(from, limit, Page.BYTES), new ArrayList<>());
+    return conflicts(new ConflictsQuery(from, limit, ResultPage.BYTES), new ArrayList<>());
   }
 
   /** Goes from shard to shard until the page has no room left. */
-  private CompletableFuture<Page<Conflict>> conflicts(ConflictsFrom wanted, List<Conflict> found) {
+  private CompletableFuture<ResultPage<Conflict>> conflicts(
+      ConflictsQuery wanted, List<Conflict> found) {
     if (found.size() == resolution.conflicts()) {
-      return completedFuture(new Page<>(found, null));
+      return completedFuture(new ResultPage<>(found, null));
     }
     if (wanted.limit() == 0 || wanted.bytes() <= 0) {
-      return completedFuture(new Page<>(found, new Cursor(asker.epoch(), Ids.NONE, wanted.key())));
+      return completedFuture(
+          new ResultPage<>(found, new PageCursor(asker.epoch(), EntityIds.NONE, wanted.key())));
     }
     long end = shardEnd(wanted.key());
     return asker
@@ -118,68 +121,69 @@ public final class SnapshotReader {
         .thenCompose(
             answer -> {
               found.addAll(answer.conflicts());
-              if (answer.next() == Ids.NONE && end == Long.MAX_VALUE) {
-                return completedFuture(new Page<>(found, null));
+              if (answer.next() == EntityIds.NONE && end == Long.MAX_VALUE) {
+                return completedFuture(new ResultPage<>(found, null));
               }
-              long next = answer.next() == Ids.NONE ? end + 1 : answer.next();
+              long next = answer.next() == EntityIds.NONE ? end + 1 : answer.next();
               int room = wanted.limit() - answer.conflicts().size();
               return conflicts(
-                  new ConflictsFrom(next, room, wanted.bytes() - answer.bytes()), found);
+                  new ConflictsQuery(next, room, wanted.bytes() - answer.bytes()), found);
             });
   }
 
   /** A page of the quarantine. The last page may be empty. */
-  public CompletableFuture<Page<QuarantinedMention>> quarantine(int limit, Cursor cursor) {
+  public CompletableFuture<ResultPage<QuarantinedMention>> quarantine(
+      int limit, PageCursor cursor) {
     checkLimit(limit, MAX_LIMIT);
     check(cursor, cursor == null || cursor.listing() == QUARANTINE_LISTING);
     return quarantine(cursor == null ? 0 : cursor.position(), limit, new ArrayList<>());
   }
 
-  private CompletableFuture<Page<QuarantinedMention>> quarantine(
+  private CompletableFuture<ResultPage<QuarantinedMention>> quarantine(
       long from, int limit, List<QuarantinedMention> found) {
     if (found.size() == resolution.quarantine().mentions()) {
-      return completedFuture(new Page<>(found, null));
+      return completedFuture(new ResultPage<>(found, null));
     }
     if (found.size() == limit) {
       return completedFuture(
-          new Page<>(found, new Cursor(asker.epoch(), QUARANTINE_LISTING, from)));
+          new ResultPage<>(found, new PageCursor(asker.epoch(), QUARANTINE_LISTING, from)));
     }
     return asker
-        .ask(new QuarantinedFrom(from, limit - found.size()))
+        .ask(new QuarantineQuery(from, limit - found.size()))
         .thenCompose(
             answer -> {
               found.addAll(answer.mentions());
-              if (answer.next() != Ids.NONE) {
+              if (answer.next() != EntityIds.NONE) {
                 return quarantine(answer.next(), limit, found);
               }
               return shardEnd(from) == Long.MAX_VALUE
-                  ? completedFuture(new Page<>(found, null))
+                  ? completedFuture(new ResultPage<>(found, null))
                   : quarantine(shardEnd(from) + 1, limit, found);
             });
   }
 
   /** The start of the slice's assignment, as TSV. */
-  public CompletableFuture<Chunk> assignments(HandleRange slice) {
+  public CompletableFuture<LineChunk> assignments(HandleRange slice) {
     return lines(ExportFile.ASSIGNMENTS, slice);
   }
 
   /** The start of the slice's mentions, as NDJSON, in the same order as its assignment. */
-  public CompletableFuture<Chunk> mentions(HandleRange slice) {
+  public CompletableFuture<LineChunk> mentions(HandleRange slice) {
     return lines(ExportFile.MENTIONS, slice);
   }
 
   /** The start of the slice's lines of this kind. For decisions, see {@link #decisions}. */
-  public CompletableFuture<Chunk> lines(ExportFile kind, HandleRange slice) {
-    return asker.ask(new LinesOf(slice, shardEnd(slice.first()), kind));
+  public CompletableFuture<LineChunk> lines(ExportFile kind, HandleRange slice) {
+    return asker.ask(new ExportLinesQuery(slice, shardEnd(slice.first()), kind));
   }
 
   private long shardEnd(long key) {
     return asker.sharding().lastKey(asker.sharding().shardOf(key));
   }
 
-  private void check(Cursor cursor, boolean fits) {
+  private void check(PageCursor cursor, boolean fits) {
     if (!fits || (cursor != null && cursor.epoch() != asker.epoch())) {
-      throw Cursor.refused();
+      throw PageCursor.refused();
     }
   }
 

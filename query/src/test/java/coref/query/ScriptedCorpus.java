@@ -1,23 +1,23 @@
 package coref.query;
 
-import coref.inference.dataflow.LocalWorkers;
-import coref.inference.dataflow.Pipeline;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.Assignment;
-import coref.inference.schema.Change;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Members;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
-import coref.query.index.Directory;
-import coref.query.index.Pass;
-import coref.query.shard.ShardAnswers;
+import coref.query.index.PassPosition;
+import coref.query.index.QueryIndex;
+import coref.query.shard.ShardQueryHandler;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A corpus whose entities the test decides, written as the search would write them. */
 public final class ScriptedCorpus implements AutoCloseable {
-  private static final Tables TABLES = Tables.of(0);
+  private static final InferenceTables TABLES = InferenceTables.of(0);
   private static final int PAGE = 37;
 
   private record Write(Table table, long key, byte[] row) {}
@@ -41,46 +41,50 @@ public final class ScriptedCorpus implements AutoCloseable {
   public final Map<String, Mention> mentions = new TreeMap<>();
   public final Map<String, Long> entityOf = new HashMap<>();
   public final Set<Integer> shardsAsked = new HashSet<>();
-  public final LocalWorkers workers;
+  public final InMemoryWorkers workers;
   public int requests;
 
-  private final Map<String, Change> changes = new TreeMap<>();
+  private final Map<String, MentionChange> changes = new TreeMap<>();
   private final List<Write> writes = new ArrayList<>();
   private Manifest manifest;
   private long conflicts;
 
   public ScriptedCorpus(int shards) {
-    workers = new LocalWorkers(shards, 1);
+    workers = new InMemoryWorkers(shards, 1);
     manifest = Manifest.empty(shards, 0);
   }
 
   /** One in eight has a long id, as in a crowded bucket. */
   public static long entity(long number) {
     long hash = Sharding.key(Hashes.of(number, 0));
-    return number % 8 == 7 ? hash : Ids.mint(hash, number, id -> true);
+    return number % 8 == 7 ? hash : EntityIds.mint(hash, number, id -> true);
   }
 
   /** Adds, revises or moves a mention. */
   public void put(Mention mention, long entity) {
     Mention old = mentions.put(mention.id(), mention);
     Long before = entityOf.put(mention.id(), entity);
-    Change change =
+    MentionChange change =
         changes.getOrDefault(
             mention.id(),
-            before == null ? Change.NEW : new Change(new Assignment(before, Ids.NONE), null));
+            before == null
+                ? MentionChange.NEW
+                : new MentionChange(new Assignment(before, EntityIds.NONE), null));
     if (change.before() != null && change.replaced() == null && !old.equals(mention)) {
-      change = new Change(change.before(), old);
+      change = new MentionChange(change.before(), old);
     }
     changes.put(mention.id(), change);
   }
 
   void redirect(long retired, long successor) {
-    writes.add(new Write(Tables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes()));
+    writes.add(
+        new Write(
+            InferenceTables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes()));
   }
 
   void reject(Mention loser) {
-    long key = Sharding.beside(Lookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
-    writes.add(new Write(Tables.CONFLICTS, key, rowOf(loser)));
+    long key = Sharding.beside(ShardLookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
+    writes.add(new Write(InferenceTables.CONFLICTS, key, rowOf(loser)));
     conflicts++;
   }
 
@@ -94,37 +98,37 @@ public final class ScriptedCorpus implements AutoCloseable {
 
   /** Ends the epoch, and returns a reader of its snapshot. */
   public SnapshotReader publish() {
-    return end(Pass.ONLY);
+    return end(PassPosition.ONLY);
   }
 
   /** Ends a pass. Only the reader of an epoch's last is of use. */
-  SnapshotReader end(Pass pass) {
+  SnapshotReader end(PassPosition pass) {
     Map<Long, List<Mention>> entities = entities();
     entities.forEach(this::writeMembers);
     changes.forEach(
         (id, change) -> {
-          long handle = Lookup.keyOf(id);
-          writes.add(new Write(Tables.MENTIONS, handle, rowOf(mentions.get(id))));
+          long handle = ShardLookup.keyOf(id);
+          writes.add(new Write(InferenceTables.MENTIONS, handle, rowOf(mentions.get(id))));
           writes.add(
               new Write(
                   TABLES.assignments(),
                   handle,
-                  new Assignment(entityOf.get(id), Ids.NONE).toRow()));
-          writes.add(new Write(Tables.CHANGES, handle, change.toRow()));
+                  new Assignment(entityOf.get(id), EntityIds.NONE).toRow()));
+          writes.add(new Write(InferenceTables.CHANGES, handle, change.toRow()));
         });
     workers.run((shard, mail, tally) -> apply(shard));
     writes.clear();
     changes.clear();
-    Resolution resolution =
-        new Resolution(
+    ResolutionState resolution =
+        new ResolutionState(
             1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0, null);
-    Pipeline pipeline = new Pipeline(workers);
-    Directory.update(pipeline, resolution, manifest.epoch() + 1, pass);
+    FusingWorkers pipeline = new FusingWorkers(workers);
+    QueryIndex.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.flush();
     workers.endEpoch();
     manifest =
         new Manifest(
-            manifest.epoch() + (pass == Pass.EARLIER ? 0 : 1),
+            manifest.epoch() + (pass == PassPosition.EARLIER ? 0 : 1),
             0,
             Cut.EMPTY,
             resolution,
@@ -136,7 +140,7 @@ public final class ScriptedCorpus implements AutoCloseable {
           shardsAsked.add(shard);
           requests++;
           return CompletableFuture.completedFuture(
-              ShardAnswers.answer(workers.rows(shard), resolution.generation(), request));
+              ShardQueryHandler.answer(workers.rows(shard), resolution.generation(), request));
         });
   }
 
@@ -150,17 +154,18 @@ public final class ScriptedCorpus implements AutoCloseable {
   }
 
   private void writeMembers(long entity, List<Mention> members) {
-    long[] handles = members.stream().mapToLong(mention -> Lookup.keyOf(mention.id())).toArray();
+    long[] handles =
+        members.stream().mapToLong(mention -> ShardLookup.keyOf(mention.id())).toArray();
     int listed = handles.length % PAGE;
-    List<Members.Page> pages = new ArrayList<>();
+    List<EntityMembers.MemberPage> pages = new ArrayList<>();
     for (int from = listed; from < handles.length; from += PAGE) {
       long page = Sharding.key(Hashes.of(entity, from));
       long[] onPage = Arrays.copyOfRange(handles, from, from + PAGE);
       writes.add(new Write(TABLES.pages(), page, new ByteWriter().longs(onPage).toBytes()));
-      pages.add(new Members.Page(page, PAGE));
+      pages.add(new EntityMembers.MemberPage(page, PAGE));
     }
     ByteWriter row = new ByteWriter();
-    new Members(Arrays.copyOf(handles, listed), pages).writeTo(row);
+    new EntityMembers(Arrays.copyOf(handles, listed), pages).writeTo(row);
     writes.add(new Write(TABLES.entities(), entity, row.toBytes()));
   }
 

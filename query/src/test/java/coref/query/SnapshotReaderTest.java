@@ -5,27 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.schema.Ids;
+import coref.inference.schema.EntityIds;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.query.SnapshotReader.Hit;
-import coref.query.SnapshotReader.Listing;
-import coref.query.index.Entity;
+import coref.query.SnapshotReader.EntityListing;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.index.ChangeHistory;
 import coref.query.index.EntityChange;
+import coref.query.index.EntityChange.Destination;
 import coref.query.index.EntityChange.Kind;
-import coref.query.index.EntityChange.Share;
+import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
-import coref.query.index.History;
-import coref.query.index.NamesakeList;
-import coref.query.index.Pass;
+import coref.query.index.NamePostingList;
+import coref.query.index.PassPosition;
 import coref.query.index.SearchName;
-import coref.query.results.Chunk;
 import coref.query.results.Conflict;
-import coref.query.results.Cursor;
 import coref.query.results.HandleRange;
-import coref.query.results.Page;
-import coref.query.results.Resolved;
+import coref.query.results.LineChunk;
+import coref.query.results.PageCursor;
+import coref.query.results.ResolvedMention;
+import coref.query.results.ResultPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,15 +74,16 @@ class SnapshotReaderTest {
         checkSearch(
             reader,
             expected,
-            new NameQuery(name, type(random), Map.of(), 1 + random.nextInt(20), true));
+            new SearchRequest(name, type(random), Map.of(), 1 + random.nextInt(20), true));
         checkSearch(
             reader,
             expected,
-            new NameQuery(name, type(random), Map.of("city", "c" + random.nextInt(40)), 100, true));
+            new SearchRequest(
+                name, type(random), Map.of("city", "c" + random.nextInt(40)), 100, true));
         checkSearch(
             reader,
             expected,
-            new NameQuery(
+            new SearchRequest(
                 name, type(random), Map.of("phone", "p" + random.nextInt(900)), 100, true));
       }
     }
@@ -133,16 +134,17 @@ class SnapshotReaderTest {
   private static void checkEntity(
       SnapshotReader reader, long id, List<Mention> members, int limit) {
     List<Mention> listed = new ArrayList<>();
-    Listing listing = null;
+    EntityListing listing = null;
     do {
-      Cursor cursor = listing == null ? null : Cursor.parse(listing.mentions().next().format());
-      listing = reader.entity(Ids.format(id), limit, cursor).join().orElseThrow();
+      PageCursor cursor =
+          listing == null ? null : PageCursor.parse(listing.mentions().next().format());
+      listing = reader.entity(EntityIds.format(id), limit, cursor).join().orElseThrow();
       assertThat(listing.mentions().items()).hasSizeBetween(1, limit);
       listed.addAll(listing.mentions().items());
     } while (listing.mentions().next() != null);
     listed.sort(Comparator.comparing(Mention::id));
     assertThat(listed).isEqualTo(members);
-    Entity entity = listing.entity();
+    EntityPreview entity = listing.entity();
     assertThat(entity.size()).isEqualTo(members.size());
     assertThat(entity.type()).isEqualTo(members.get(0).type());
     assertThat(members).anyMatch(mention -> mention.name().equals(entity.name()));
@@ -151,11 +153,11 @@ class SnapshotReaderTest {
         .forEach(
             (key, value) -> assertThat(members).anyMatch(m -> value.equals(m.attrs().get(key))));
     assertThat(reader.mention(members.get(0).id()).join())
-        .contains(new Resolved(members.get(0), entity.id(), List.of(), false));
+        .contains(new ResolvedMention(members.get(0), entity.id(), List.of(), false));
   }
 
   private void checkSearch(
-      SnapshotReader reader, Map<Long, List<Mention>> entities, NameQuery query) {
+      SnapshotReader reader, Map<Long, List<Mention>> entities, SearchRequest query) {
     Map<String, Integer> scores = new HashMap<>();
     entities.forEach(
         (id, members) -> {
@@ -168,11 +170,11 @@ class SnapshotReaderTest {
               && members.get(0).type() == query.type()
               && members.stream()
                   .anyMatch(m -> m.attrs().entrySet().containsAll(query.attrs().entrySet()))) {
-            scores.put(Ids.format(id), score);
+            scores.put(EntityIds.format(id), score);
           }
         });
-    List<Hit> hits = reader.search(query).join();
-    for (Hit hit : hits) {
+    List<SearchHit> hits = reader.search(query).join();
+    for (SearchHit hit : hits) {
       assertThat(hit.entity())
           .isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
     }
@@ -184,7 +186,7 @@ class SnapshotReaderTest {
     }
     hits.forEach(
         hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
-    assertThat(hits.stream().map(Hit::score))
+    assertThat(hits.stream().map(SearchHit::score))
         .as("%s", query)
         .isEqualTo(
             scores.values().stream()
@@ -194,18 +196,18 @@ class SnapshotReaderTest {
   }
 
   private boolean isIndexed(String name, Mention.Type type) {
-    long list = NamesakeList.keyOf(SearchName.of(name), type);
-    return new NamesakeList(corpus.workers.rows(corpus.workers.sharding().shardOf(list)), list)
-        .candidates(NamesakeList.START, new long[1], 1)
+    long list = NamePostingList.keyOf(SearchName.of(name), type);
+    return new NamePostingList(corpus.workers.rows(corpus.workers.sharding().shardOf(list)), list)
+        .candidates(NamePostingList.START, new long[1], 1)
         .indexed();
   }
 
   /** No hit is wrong, and each mention that matches by itself brings its entity. */
   private static void checkNarrowedByIndex(
-      List<Hit> hits,
+      List<SearchHit> hits,
       Map<String, Integer> best,
       Map<Long, List<Mention>> entities,
-      NameQuery query) {
+      SearchRequest query) {
     Map<String, Integer> found = new HashMap<>();
     hits.forEach(hit -> found.put(hit.entity().id(), hit.score()));
     found.forEach((id, score) -> assertThat(best.get(id)).isGreaterThanOrEqualTo(score));
@@ -214,7 +216,7 @@ class SnapshotReaderTest {
           for (Mention member : members) {
             if (member.type() == query.type()
                 && member.attrs().entrySet().containsAll(query.attrs().entrySet())) {
-              assertThat(found.getOrDefault(Ids.format(id), SearchName.NO_MATCH))
+              assertThat(found.getOrDefault(EntityIds.format(id), SearchName.NO_MATCH))
                   .isGreaterThanOrEqualTo(
                       SearchName.of(query.name()).score(SearchName.of(member.name())));
             }
@@ -229,9 +231,9 @@ class SnapshotReaderTest {
     corpus.put(person("a", "Ivan Petrov"), entity(1));
     SnapshotReader reader = corpus.publish();
     for (String name : List.of("Maria Ada Okafor", "Maria Okafor")) {
-      assertThat(reader.search(new NameQuery(name, null, Map.of(), 10)).join()).isEmpty();
+      assertThat(reader.search(new SearchRequest(name, null, Map.of(), 10)).join()).isEmpty();
     }
-    assertThat(corpus.rowLengths(NamesakeList.HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
   }
 
   @Test
@@ -241,10 +243,11 @@ class SnapshotReaderTest {
     corpus.publish();
     move(entity(2), "a", "b");
     SnapshotReader reader = corpus.publish();
-    Entity listed = reader.entity(Ids.format(entity(1)), 1, null).join().orElseThrow().entity();
+    EntityPreview listed =
+        reader.entity(EntityIds.format(entity(1)), 1, null).join().orElseThrow().entity();
     assertThat(listed.name()).isEqualTo("M. Okafor");
-    assertThat(reader.search(new NameQuery("M Okafor", null, Map.of(), 10)).join())
-        .containsExactly(new Hit(listed, SearchName.EXACT));
+    assertThat(reader.search(new SearchRequest("M Okafor", null, Map.of(), 10)).join())
+        .containsExactly(new SearchHit(listed, SearchName.EXACT));
   }
 
   @Test
@@ -253,9 +256,10 @@ class SnapshotReaderTest {
     corpus.redirect(entity(1), entity(2));
     corpus.redirect(entity(2), entity(3));
     SnapshotReader reader = corpus.publish();
-    assertThat(reader.entity(Ids.format(entity(1)), 10, null).join().orElseThrow().entity().id())
-        .isEqualTo(Ids.format(entity(3)));
-    assertThat(reader.entity(Ids.format(entity(4)), 10, null).join()).isEmpty();
+    assertThat(
+            reader.entity(EntityIds.format(entity(1)), 10, null).join().orElseThrow().entity().id())
+        .isEqualTo(EntityIds.format(entity(3)));
+    assertThat(reader.entity(EntityIds.format(entity(4)), 10, null).join()).isEmpty();
     assertThat(reader.entity("no id", 10, null).join()).isEmpty();
     assertThat(reader.mention("b").join()).isEmpty();
   }
@@ -272,8 +276,9 @@ class SnapshotReaderTest {
     List.of("b", "c").forEach(id -> corpus.put(person(id, "Maria Okafor"), entity(3)));
 
     SnapshotReader reader = corpus.publish();
-    assertThat(reader.entity(Ids.format(entity(1)), 10, null).join().orElseThrow().entity().id())
-        .isEqualTo(Ids.format(entity(3)));
+    assertThat(
+            reader.entity(EntityIds.format(entity(1)), 10, null).join().orElseThrow().entity().id())
+        .isEqualTo(EntityIds.format(entity(3)));
   }
 
   @Test
@@ -285,19 +290,19 @@ class SnapshotReaderTest {
     move(entity(3), "b");
     move(entity(4), "c", "d", "e");
     move(entity(5), "f");
-    corpus.end(Pass.EARLIER);
+    corpus.end(PassPosition.EARLIER);
     move(entity(1), "b");
     move(entity(5), "g");
-    corpus.end(Pass.EARLIER);
+    corpus.end(PassPosition.EARLIER);
     move(entity(5), "c", "d", "e");
-    assertThat(changes(2, corpus.end(Pass.LAST)))
+    assertThat(changes(2, corpus.end(PassPosition.LAST)))
         .containsExactly(
             new EntityChange(2, Kind.CREATED, entity(5), 5, List.of()),
-            new EntityChange(2, Kind.MERGED, entity(2), 2, List.of(new Share(entity(5), 2))));
+            new EntityChange(2, Kind.MERGED, entity(2), 2, List.of(new Destination(entity(5), 2))));
 
     move(entity(6), "h");
-    corpus.end(Pass.EARLIER);
-    assertThat(changes(3, corpus.end(Pass.LAST)))
+    corpus.end(PassPosition.EARLIER);
+    assertThat(changes(3, corpus.end(PassPosition.LAST)))
         .containsExactly(new EntityChange(3, Kind.CREATED, entity(6), 1, List.of()));
   }
 
@@ -312,18 +317,19 @@ class SnapshotReaderTest {
       move(entity(i), "m" + i);
     }
     SnapshotReader reader = corpus.publish();
-    Page<EntityChange> first = reader.changes(ChangeFeed.of(1, 2, List.of(Kind.SPLIT)), 100).join();
-    Page<EntityChange> second = reader.changes(ChangeFeed.after(first.next()), 100).join();
+    ResultPage<EntityChange> first =
+        reader.changes(ChangeFeed.of(1, 2, List.of(Kind.SPLIT)), 100).join();
+    ResultPage<EntityChange> second = reader.changes(ChangeFeed.after(first.next()), 100).join();
     assertThat(second.next()).isNull();
     List<EntityChange> all = new ArrayList<>(first.items());
     all.addAll(second.items());
     assertThat(all)
         .allMatch(
             change -> change.entity() == entity(0) && change.mentions() == change.into().size())
-        .allMatch(change -> change.into().size() <= History.MAX_SHARES);
+        .allMatch(change -> change.into().size() <= ChangeHistory.MAX_SHARES);
     assertThat(all.stream().flatMap(change -> change.into().stream()).distinct().count())
         .isEqualTo(size - 1);
-    assertThat(corpus.rowLengths(History.TABLE)).allMatch(length -> length < 32 << 10);
+    assertThat(corpus.rowLengths(ChangeHistory.TABLE)).allMatch(length -> length < 32 << 10);
   }
 
   private void move(long entity, String... mentions) {
@@ -340,15 +346,15 @@ class SnapshotReaderTest {
       corpus.put(person("m" + i, "Maria Okafor"), entity(i % 2));
     }
     SnapshotReader reader = corpus.publish();
-    Cursor cursor =
-        reader.entity(Ids.format(entity(0)), 1, null).join().orElseThrow().mentions().next();
-    assertThatThrownBy(() -> reader.entity(Ids.format(entity(1)), 1, cursor).join())
+    PageCursor cursor =
+        reader.entity(EntityIds.format(entity(0)), 1, null).join().orElseThrow().mentions().next();
+    assertThatThrownBy(() -> reader.entity(EntityIds.format(entity(1)), 1, cursor).join())
         .hasCauseInstanceOf(BadInputException.class);
     assertThatThrownBy(() -> reader.conflicts(1, cursor).join())
         .isInstanceOf(BadInputException.class);
-    assertThatThrownBy(() -> corpus.publish().entity(Ids.format(entity(0)), 1, cursor).join())
+    assertThatThrownBy(() -> corpus.publish().entity(EntityIds.format(entity(0)), 1, cursor).join())
         .isInstanceOf(BadInputException.class);
-    assertThatThrownBy(() -> Cursor.parse("B" + cursor.format().substring(1)))
+    assertThatThrownBy(() -> PageCursor.parse("B" + cursor.format().substring(1)))
         .isInstanceOf(BadInputException.class);
   }
 
@@ -363,7 +369,7 @@ class SnapshotReaderTest {
       expected.add(conflict);
     }
     SnapshotReader reader = corpus.publish();
-    Page<Conflict> page = reader.conflicts(5, null).join();
+    ResultPage<Conflict> page = reader.conflicts(5, null).join();
     List<Conflict> listed = new ArrayList<>(page.items());
     while (page.next() != null) {
       page = reader.conflicts(5, page.next()).join();
@@ -381,13 +387,17 @@ class SnapshotReaderTest {
       corpus.reject(person("m" + i, "Loser"));
     }
     SnapshotReader reader = corpus.publish();
-    List<Function<Cursor, Page<?>>> listings =
+    List<Function<PageCursor, ResultPage<?>>> listings =
         List.of(
             cursor ->
-                reader.entity(Ids.format(entity(1)), 100, cursor).join().orElseThrow().mentions(),
+                reader
+                    .entity(EntityIds.format(entity(1)), 100, cursor)
+                    .join()
+                    .orElseThrow()
+                    .mentions(),
             cursor -> reader.conflicts(100, cursor).join());
-    for (Function<Cursor, Page<?>> listing : listings) {
-      Page<?> page = listing.apply(null);
+    for (Function<PageCursor, ResultPage<?>> listing : listings) {
+      ResultPage<?> page = listing.apply(null);
       assertThat(page.items().size()).isBetween(5, 20);
       List<Object> listed = new ArrayList<>(page.items());
       while (page.next() != null) {
@@ -408,7 +418,7 @@ class SnapshotReaderTest {
       assertThat(lines(parts, reader::assignments))
           .isEqualTo(
               corpus.entityOf.entrySet().stream()
-                  .map(e -> e.getKey() + "\t" + Ids.format(e.getValue()))
+                  .map(e -> e.getKey() + "\t" + EntityIds.format(e.getValue()))
                   .sorted()
                   .toList());
       assertThat(lines(parts, reader::mentions))
@@ -421,11 +431,11 @@ class SnapshotReaderTest {
   }
 
   private static List<String> lines(
-      int parts, Function<HandleRange, CompletableFuture<Chunk>> read) {
+      int parts, Function<HandleRange, CompletableFuture<LineChunk>> read) {
     List<String> lines = new ArrayList<>();
     for (int part = 0; part < parts; part++) {
       for (HandleRange slice = HandleRange.of(part, parts); slice != null; ) {
-        Chunk chunk = read.apply(slice).join();
+        LineChunk chunk = read.apply(slice).join();
         assertThat(chunk.lines().length).isLessThan(150_000);
         new String(chunk.lines(), UTF_8).lines().forEach(lines::add);
         slice = chunk.rest();

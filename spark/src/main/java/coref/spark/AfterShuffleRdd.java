@@ -14,7 +14,7 @@ import scala.reflect.ClassTag$;
 final class AfterShuffleRdd extends RDD<Object> {
   private static final long serialVersionUID = 1L;
 
-  private record Only(int index) implements Partition {}
+  private record SinglePartition(int index) implements Partition {}
 
   AfterShuffleRdd(RDD<?> shuffled) {
     super(shuffled, ClassTag$.MODULE$.AnyRef());
@@ -22,7 +22,7 @@ final class AfterShuffleRdd extends RDD<Object> {
 
   @Override
   public Partition[] getPartitions() {
-    return new Partition[] {new Only(0)};
+    return new Partition[] {new SinglePartition(0)};
   }
 
   @Override

@@ -1,8 +1,8 @@
 package coref.spark;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
@@ -20,5 +20,5 @@ public interface ShardRunner extends Serializable {
   /**
    * @param writes what the stage changed, in a format of the runner's choice; empty for nothing
    */
-  record Result(byte[] writes, List<Packet> sent, Tally tally) {}
+  record Result(byte[] writes, List<Packet> sent, Counters tally) {}
 }

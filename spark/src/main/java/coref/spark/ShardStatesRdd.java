@@ -25,7 +25,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
   private static final long serialVersionUID = 1L;
 
   private final RDD<ShardRunner> runners;
-  private final List<Writes> writes;
+  private final List<WritesRdd> writes;
   private final List<RDD<Tuple2<Integer, byte[]>>> mail;
   private final transient IntFunction<byte[]> piggyback;
   private transient volatile boolean retired;
@@ -35,19 +35,21 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
    *
    * @param key theirs in the {@link WriteCache}, or null if Spark caches them
    */
-  record Writes(RDD<Tuple2<Integer, byte[]>> rdd, WriteCache.Key key) implements Serializable {}
+  record WritesRdd(RDD<Tuple2<Integer, byte[]>> rdd, WriteCache.StageKey key)
+      implements Serializable {}
 
   /**
    * @param parents in the order of the dependencies
    */
-  private record Inputs(int index, Partition[] parents, byte[] piggyback) implements Partition {}
+  private record StatePartition(int index, Partition[] parents, byte[] piggyback)
+      implements Partition {}
 
   /**
    * @param piggyback a shard's batch of the mail that travels with its task
    */
   ShardStatesRdd(
       RDD<ShardRunner> runners,
-      List<Writes> writes,
+      List<WritesRdd> writes,
       List<RDD<Tuple2<Integer, byte[]>>> mail,
       IntFunction<byte[]> piggyback) {
     super(runners, ClassTag$.MODULE$.apply(ShardState.class));
@@ -79,7 +81,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
       for (int parent = 0; parent < parents.length; parent++) {
         parents[parent] = ofParents.get(parent)[shard];
       }
-      partitions[shard] = new Inputs(shard, parents, piggyback.apply(shard));
+      partitions[shard] = new StatePartition(shard, parents, piggyback.apply(shard));
     }
     return partitions;
   }
@@ -87,11 +89,11 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
   @Override
   public Iterator<ShardState> compute(Partition partition, TaskContext context) {
     long startNanos = System.nanoTime();
-    Inputs inputs = (Inputs) partition;
+    StatePartition inputs = (StatePartition) partition;
     java.util.Iterator<Partition> parents = List.of(inputs.parents()).iterator();
     ShardRunner runner = runners.iterator(parents.next(), context).next();
     List<byte[]> earlier = new ArrayList<>();
-    for (Writes stage : writes) {
+    for (WritesRdd stage : writes) {
       byte[] bytes = read(stage, parents.next(), context);
       if (bytes.length > 0) {
         earlier.add(bytes);
@@ -108,7 +110,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
     return Iterator$.MODULE$.single(state);
   }
 
-  private static byte[] read(Writes stage, Partition shard, TaskContext context) {
+  private static byte[] read(WritesRdd stage, Partition shard, TaskContext context) {
     byte[] bytes = stage.key() == null ? null : WriteCache.get(stage.key(), shard.index());
     if (bytes == null) {
       bytes = new byte[0];

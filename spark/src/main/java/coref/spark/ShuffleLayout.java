@@ -34,14 +34,14 @@ record ShuffleLayout(int shards, RelayGrid grid, long maxPiggybackBytes, long mi
   /** A relay holds so many shards' mail, or less if that would leave some of the cores without. */
   static final String SHARDS_PER_RELAY = "spark.coref.shardsPerRelay";
 
-  enum Route {
+  enum Delivery {
     PIGGYBACK,
     RELAYED,
     DIRECT
   }
 
   /** Partitions from {@code first} up to but not including {@code end}. */
-  record Range(int first, int end) implements Serializable {}
+  record PartitionRange(int first, int end) implements Serializable {}
 
   /**
    * @param executors by shard, any name for where it runs
@@ -56,27 +56,27 @@ record ShuffleLayout(int shards, RelayGrid grid, long maxPiggybackBytes, long mi
     return new ShuffleLayout(shards, grid, maxPiggybackBytes, minDirectBytes);
   }
 
-  Range direct() {
-    return new Range(0, shards);
+  PartitionRange direct() {
+    return new PartitionRange(0, shards);
   }
 
-  Range writes() {
-    return new Range(shards, 2 * shards);
+  PartitionRange writes() {
+    return new PartitionRange(shards, 2 * shards);
   }
 
-  Range relays() {
-    return new Range(2 * shards, 2 * shards + grid.size());
+  PartitionRange relays() {
+    return new PartitionRange(2 * shards, 2 * shards + grid.size());
   }
 
   int partitions() {
     return relays().end();
   }
 
-  Route route(long bytesSent) {
+  Delivery route(long bytesSent) {
     if (bytesSent <= maxPiggybackBytes) {
-      return Route.PIGGYBACK;
+      return Delivery.PIGGYBACK;
     }
-    return bytesSent < minDirectBytes ? Route.RELAYED : Route.DIRECT;
+    return bytesSent < minDirectBytes ? Delivery.RELAYED : Delivery.DIRECT;
   }
 
   int relayPartition(Packet packet) {

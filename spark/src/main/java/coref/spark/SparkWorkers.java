@@ -2,12 +2,12 @@ package coref.spark;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
-import coref.spark.ShuffleLayout.Route;
+import coref.spark.ShuffleLayout.Delivery;
 import java.io.Serializable;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -55,18 +55,18 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   private final IntFunction<List<String>> locations;
   private final ShuffleLayout layout;
   private final long name = new SecureRandom().nextLong();
-  private final TaskFailures failures = new TaskFailures();
-  private final ZombieTasks zombies = new ZombieTasks();
+  private final TaskFailureListener failures = new TaskFailureListener();
+  private final ZombieTaskListener zombies = new ZombieTaskListener();
   private final List<CompletedStage> completed = new ArrayList<>();
   private final List<Future<Long>> jobs = new ArrayList<>();
   private final List<RDD<?>> shuffles = new ArrayList<>();
   private final List<ShardStatesRdd> states = new ArrayList<>();
 
   /** Of the stages so far that wrote anything. */
-  private final List<ShardStatesRdd.Writes> writes = new ArrayList<>();
+  private final List<ShardStatesRdd.WritesRdd> writes = new ArrayList<>();
 
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
-  private final List<TaskReports> reports = new ArrayList<>();
+  private final List<TaskReportAccumulator> reports = new ArrayList<>();
 
   /** The shards with those writes, and the last stage's mail. */
   private JavaRDD<ShardState> delivered;
@@ -112,12 +112,13 @@ public final class SparkWorkers implements Workers, AutoCloseable {
    * @throws StageFailedException once Spark has used up its attempts. Close these workers then
    */
   @Override
-  public Tally run(Stage stage) {
+  public Counters run(Stage stage) {
     long began = System.nanoTime();
-    TaskReports accumulator = new TaskReports(layout.shards());
+    TaskReportAccumulator accumulator = new TaskReportAccumulator(layout.shards());
     spark.sc().register(accumulator);
     reports.add(accumulator);
-    WriteCache.Key cacheKey = writeCacheLeft > 0 ? new WriteCache.Key(name, reports.size()) : null;
+    WriteCache.StageKey cacheKey =
+        writeCacheLeft > 0 ? new WriteCache.StageKey(name, reports.size()) : null;
     RDD<Tuple2<Integer, byte[]>> output =
         shuffle(
             delivered.mapPartitionsToPair(new StageTask(stage, layout, cacheKey, accumulator)),
@@ -138,13 +139,13 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     deliverMail(output, tasks);
     completed.add(new CompletedStage(stage.name(), System.nanoTime() - began, tasks, lastExecutor));
     checkReruns();
-    Tally tally = new Tally();
+    Counters tally = new Counters();
     tasks.forEach(task -> tally.add(task.tally()));
     return tally;
   }
 
   /** Returns with the map stage. Nothing waits for the count, which is a further Spark stage. */
-  private void materialize(String name, RDD<?> output, TaskReports accumulator) {
+  private void materialize(String name, RDD<?> output, TaskReportAccumulator accumulator) {
     spark.setInterruptOnCancel(true);
     spark.setJobDescription(name);
     Future<Long> job = new AfterShuffleRdd(output).toJavaRDD().countAsync();
@@ -167,36 +168,36 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   private void keepWrites(
-      RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks, WriteCache.Key cacheKey) {
+      RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks, WriteCache.StageKey cacheKey) {
     long bytes = tasks.stream().mapToLong(TaskReport::bytesWritten).sum();
     if (bytes > 0) {
       RDD<Tuple2<Integer, byte[]>> ofStage = select(output, layout.writes());
       if (cacheKey == null) {
         ofStage.persist(StorageLevel.MEMORY_AND_DISK());
       }
-      writes.add(new ShardStatesRdd.Writes(ofStage, cacheKey));
+      writes.add(new ShardStatesRdd.WritesRdd(ofStage, cacheKey));
       writeCacheLeft -= bytes;
     }
   }
 
   private void deliverMail(RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
-    Set<Route> routes = EnumSet.noneOf(Route.class);
+    Set<Delivery> routes = EnumSet.noneOf(Delivery.class);
     List<Packet> piggyback = new ArrayList<>();
     for (TaskReport task : tasks) {
       routes.add(layout.route(task.bytesSent()));
       PacketBatches.decode(task.piggyback(), piggyback);
     }
     List<RDD<Tuple2<Integer, byte[]>>> mail = new ArrayList<>();
-    if (routes.contains(Route.DIRECT)) {
+    if (routes.contains(Delivery.DIRECT)) {
       mail.add(select(output, layout.direct()));
     }
-    if (routes.contains(Route.RELAYED)) {
+    if (routes.contains(Delivery.RELAYED)) {
       JavaRDD<Tuple2<Integer, byte[]>> relays =
           new LocatedRdd<>(
                   select(output, layout.relays()).toJavaRDD(),
                   relay -> locations.apply(layout.grid().hostShardOf(relay)))
               .toJavaRDD();
-      mail.add(shuffle(relays.mapPartitionsToPair(new Relay()), layout.shards()));
+      mail.add(shuffle(relays.mapPartitionsToPair(new RelayFunction()), layout.shards()));
     }
     delivered = shardsWith(mail, piggyback);
   }
@@ -237,12 +238,12 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   private static RDD<Tuple2<Integer, byte[]>> select(
-      RDD<Tuple2<Integer, byte[]>> all, ShuffleLayout.Range range) {
+      RDD<Tuple2<Integer, byte[]>> all, ShuffleLayout.PartitionRange range) {
     return PartitionPruningRDD.create(all, new InRange(range));
   }
 
   /** It carries several shards' mail, so it hands that on in parts, which Spark can spill. */
-  private record Relay()
+  private record RelayFunction()
       implements PairFlatMapFunction<Iterator<Tuple2<Integer, byte[]>>, Integer, byte[]> {
     private static final int PART_BYTES = 16 << 20;
 
@@ -252,7 +253,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private record InRange(ShuffleLayout.Range range)
+  private record InRange(ShuffleLayout.PartitionRange range)
       implements Function1<Object, Object>, Serializable {
     @Override
     public Object apply(Object partition) {

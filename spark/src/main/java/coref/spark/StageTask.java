@@ -1,9 +1,9 @@
 package coref.spark;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
-import coref.spark.ShuffleLayout.Route;
+import coref.spark.ShuffleLayout.Delivery;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -22,7 +22,7 @@ import scala.Tuple2;
 record StageTask(
     Stage stage,
     ShuffleLayout layout,
-    WriteCache.Key cacheKey,
+    WriteCache.StageKey cacheKey,
     CollectionAccumulator<TaskReport> reports)
     implements PairFlatMapFunction<Iterator<ShardState>, Integer, byte[]> {
 
@@ -36,14 +36,14 @@ record StageTask(
     if (cacheKey != null) {
       WriteCache.put(cacheKey, shard.index(), result.writes());
     }
-    Route route = layout.route(bytesSent);
-    List<Packet> piggyback = route == Route.PIGGYBACK ? result.sent() : List.of();
+    Delivery route = layout.route(bytesSent);
+    List<Packet> piggyback = route == Delivery.PIGGYBACK ? result.sent() : List.of();
     reportAtEnd(shard, result, stageNanos, bytesSent, PacketBatches.encode(piggyback));
 
     Iterator<Tuple2<Integer, byte[]>> mail =
         PacketBatches.encode(
-            route == Route.PIGGYBACK ? List.of() : result.sent(),
-            route == Route.RELAYED ? layout::relayPartition : Packet::to);
+            route == Delivery.PIGGYBACK ? List.of() : result.sent(),
+            route == Delivery.RELAYED ? layout::relayPartition : Packet::to);
     if (result.writes().length == 0) {
       return mail;
     }
@@ -72,7 +72,7 @@ record StageTask(
       byte[] piggyback) {
     int index = shard.index();
     long startNanos = shard.startNanos();
-    Tally tally = result.tally();
+    Counters tally = result.tally();
     long bytesWritten = result.writes().length;
     String executor = SparkEnv.get().executorId();
     TaskCompletionListener report =

@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Counters;
 import java.io.Serializable;
 
 /**
@@ -14,7 +14,7 @@ import java.io.Serializable;
 public record TaskReport(
     int shard,
     String executor,
-    Tally tally,
+    Counters tally,
     long stageNanos,
     long exchangeNanos,
     long bytesSent,

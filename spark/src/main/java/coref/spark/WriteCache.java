@@ -14,27 +14,27 @@ final class WriteCache {
   /**
    * @param run a random name for one {@link SparkWorkers}
    */
-  record Key(long run, int stage) implements Serializable {}
+  record StageKey(long run, int stage) implements Serializable {}
 
-  private record Entry(int stage, int shard) {}
+  private record ShardKey(int stage, int shard) {}
 
-  private static final Map<Entry, SoftReference<byte[]>> ENTRIES = new HashMap<>();
+  private static final Map<ShardKey, SoftReference<byte[]>> ENTRIES = new HashMap<>();
   private static long currentRun;
 
   private WriteCache() {}
 
   /** Null if they are not here. */
-  static synchronized byte[] get(Key key, int shard) {
-    var entry = key.run() == currentRun ? ENTRIES.get(new Entry(key.stage(), shard)) : null;
+  static synchronized byte[] get(StageKey key, int shard) {
+    var entry = key.run() == currentRun ? ENTRIES.get(new ShardKey(key.stage(), shard)) : null;
     return entry == null ? null : entry.get();
   }
 
   /** Drops the writes of any other run. */
-  static synchronized void put(Key key, int shard, byte[] writes) {
+  static synchronized void put(StageKey key, int shard, byte[] writes) {
     if (key.run() != currentRun) {
       ENTRIES.clear();
       currentRun = key.run();
     }
-    ENTRIES.put(new Entry(key.stage(), shard), new SoftReference<>(writes));
+    ENTRIES.put(new ShardKey(key.stage(), shard), new SoftReference<>(writes));
   }
 }

@@ -3,12 +3,12 @@ package coref.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.model.codec.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,18 +60,18 @@ final class SparkWorkersTest {
    * Its output depends on every earlier write and message. Odd shards send enough for one hop, and
    * every fourth so little that it goes through the driver.
    */
-  private record Digesting(int shard, int shards) implements ShardRunner {
+  private record DigestingRunner(int shard, int shards) implements ShardRunner {
     @Override
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
       long[] digest = {shard};
       earlierWrites.forEach(writes -> digest[0] = 31 * digest[0] + Arrays.hashCode(writes));
-      Mail mail = new Mail(shard, new Sharding(shards), received);
+      Exchange mail = new Exchange(shard, new Sharding(shards), received);
       mail.each(0, (key, in) -> digest[0] = 31 * digest[0] + in.fixed64());
       SplittableRandom random = new SplittableRandom(digest[0]);
       for (int i = 0; i < (shard % 2 == 1 ? 2_000 : shard % 4 == 0 ? 20 : 5); i++) {
         mail.post(0, Sharding.key(random.nextLong())).fixed64(random.nextLong());
       }
-      Tally tally = new Tally();
+      Counters tally = new Counters();
       tally.add("digest of " + shard, digest[0]);
       stage.run(null, mail, tally);
       byte[] writes =
@@ -81,9 +81,9 @@ final class SparkWorkersTest {
   }
 
   /** One task fails, and another deletes every shuffle file, as if the executor had been lost. */
-  private record Faulty(int failing, int deleting) implements Stage {
+  private record ShuffleLosingStage(int failing, int deleting) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       int task = TASKS.incrementAndGet();
       try {
         if (task == deleting) {
@@ -99,12 +99,12 @@ final class SparkWorkersTest {
   }
 
   /** The first task deletes the mail that later ones need, and never ends unless it is killed. */
-  private record LeavesAZombie() implements Stage {
+  private record ZombieStage() implements Stage {
     static final CountDownLatch DELETED = new CountDownLatch(1);
     static final CountDownLatch KILLED = new CountDownLatch(1);
 
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       try {
         if (TASKS.incrementAndGet() == 1) {
           deleteShuffleFiles();
@@ -169,7 +169,7 @@ final class SparkWorkersTest {
     Random random = new Random(seed);
     for (int trial = 0; trial < Integer.getInteger("trials", 3); trial++) {
       int tasks = STAGES * shards;
-      Stage faulty = new Faulty(1 + random.nextInt(tasks), 1 + random.nextInt(tasks));
+      Stage faulty = new ShuffleLosingStage(1 + random.nextInt(tasks), 1 + random.nextInt(tasks));
       TASKS.set(0);
       List<Map<String, Long>> tallies = new ArrayList<>();
       try (SparkWorkers workers = workers(shards)) {
@@ -187,10 +187,10 @@ final class SparkWorkersTest {
     try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
       workers.run(NOTHING);
       TASKS.set(0);
-      workers.run(new LeavesAZombie());
-      assertThat(LeavesAZombie.KILLED.getCount()).isOne();
+      workers.run(new ZombieStage());
+      assertThat(ZombieStage.KILLED.getCount()).isOne();
     }
-    LeavesAZombie.KILLED.await();
+    ZombieStage.KILLED.await();
   }
 
   @Test
@@ -207,9 +207,9 @@ final class SparkWorkersTest {
   void withManyShardsLightMailReachesAShardFromFewRelays() {
     int shards = 400;
     ShuffleLayout layout = ShuffleLayout.of(Collections.nCopies(shards, ""), 1, new SparkConf());
-    assertThat(layout.route(1 << 10)).isEqualTo(ShuffleLayout.Route.PIGGYBACK);
-    assertThat(layout.route(1 << 20)).isEqualTo(ShuffleLayout.Route.RELAYED);
-    assertThat(layout.route(100 << 20)).isEqualTo(ShuffleLayout.Route.DIRECT);
+    assertThat(layout.route(1 << 10)).isEqualTo(ShuffleLayout.Delivery.PIGGYBACK);
+    assertThat(layout.route(1 << 20)).isEqualTo(ShuffleLayout.Delivery.RELAYED);
+    assertThat(layout.route(100 << 20)).isEqualTo(ShuffleLayout.Delivery.DIRECT);
     assertThat(
             IntStream.range(0, shards)
                 .map(from -> layout.relayPartition(new Packet(from, 7, 0, 0, new byte[0])))
@@ -229,7 +229,7 @@ final class SparkWorkersTest {
 
   @Test
   void writesThatAnExecutorHasDroppedAreReadFromTheShuffle() {
-    Stage evicting = (shard, mail, tally) -> WriteCache.put(new WriteCache.Key(0, 0), 0, null);
+    Stage evicting = (shard, mail, tally) -> WriteCache.put(new WriteCache.StageKey(0, 0), 0, null);
     List<Map<String, Long>> tallies = new ArrayList<>();
     try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
       for (int stage = 0; stage < STAGES; stage++) {
@@ -308,7 +308,9 @@ final class SparkWorkersTest {
 
   private static SparkWorkers workers(int shards) {
     List<ShardRunner> runners =
-        IntStream.range(0, shards).<ShardRunner>mapToObj(s -> new Digesting(s, shards)).toList();
+        IntStream.range(0, shards)
+            .<ShardRunner>mapToObj(s -> new DigestingRunner(s, shards))
+            .toList();
     return new SparkWorkers(spark.parallelize(runners, shards));
   }
 
@@ -318,13 +320,13 @@ final class SparkWorkersTest {
     List<Map<String, Long>> tallies = new ArrayList<>();
     List<Packet> mail = List.of();
     for (int stage = 0; stage < STAGES; stage++) {
-      Tally tally = new Tally();
+      Counters tally = new Counters();
       List<Packet> sent = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         int to = shard;
         List<Packet> received = mail.stream().filter(packet -> packet.to() == to).toList();
         ShardRunner.Result result =
-            new Digesting(shard, shards).run(NOTHING, writes.get(shard), received);
+            new DigestingRunner(shard, shards).run(NOTHING, writes.get(shard), received);
         if (result.writes().length > 0) {
           writes.get(shard).add(result.writes());
         }

@@ -14,11 +14,11 @@ public interface Storage extends AutoCloseable {
    *
    * @param downNodes the nodes that may have one: they are down, or their disk fails the read
    */
-  record Unreadable(long id, boolean isStream, List<String> downNodes) {}
+  record UnreadableData(long id, boolean isStream, List<String> downNodes) {}
 
   IngestLog log();
 
-  Blobs blobs();
+  BlobStore blobs();
 
   EpochPointer pointer();
 
@@ -31,7 +31,7 @@ public interface Storage extends AutoCloseable {
    * Those of the blobs, and of the streams between the two cuts, that are found unreadable. It need
    * not notice one before somebody has failed to read it. Only one thread may call it.
    */
-  default List<Unreadable> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
+  default List<UnreadableData> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
       throws IOException {
     return List.of();
   }

@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.dataflow.KeyRange;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Mention;
-import coref.store.log.Batch;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
-import coref.store.snapshot.Attempts;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
-import coref.store.snapshot.Family;
-import coref.store.snapshot.Format;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PassScope;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
-import coref.store.snapshot.Share;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,12 +57,12 @@ public abstract class StorageContract {
     storage = open();
   }
 
-  public static Batch batch(String... ids) {
+  public static LogEntry batch(String... ids) {
     List<Mention> mentions = new ArrayList<>();
     for (String id : ids) {
       mentions.add(new Mention(id, null, Mention.Type.PERSON, "Maria Okafor", Map.of(), null));
     }
-    return Batch.of(mentions).get(0);
+    return LogEntry.of(mentions).get(0);
   }
 
   public static List<String> idsBetween(IngestLog log, Cut from, Cut to) throws IOException {
@@ -86,7 +86,7 @@ public abstract class StorageContract {
   private Manifest following(Cut cut) throws IOException {
     Manifest base = storage.pointer().latest();
     return new Manifest(
-        base.epoch() + 1, 7, cut, Resolution.EMPTY, base.segments(), EpochReport.NONE);
+        base.epoch() + 1, 7, cut, ResolutionState.EMPTY, base.segments(), EpochReport.NONE);
   }
 
   @Test
@@ -157,7 +157,7 @@ public abstract class StorageContract {
 
   @Test
   void aBlobOutlivesItsFileAndARestartUntilItIsDeleted() throws Exception {
-    Random random = Seeds.random();
+    Random random = TestSeeds.random();
     for (int size : new int[] {1, 5_000_003}) {
       byte[] bytes = new byte[size];
       random.nextBytes(bytes);
@@ -166,7 +166,7 @@ public abstract class StorageContract {
       Files.delete(file);
       reopen();
 
-      assertThat(storage.blobs().list()).contains(new Blobs.Listed(id, 41));
+      assertThat(storage.blobs().list()).contains(new BlobStore.ListedBlob(id, 41));
       storage.blobs().fetch(id, files.resolve("fetched" + size));
       assertThat(files.resolve("fetched" + size)).hasBinaryContent(bytes);
 
@@ -184,12 +184,14 @@ public abstract class StorageContract {
     List<List<Segment>> segments =
         Collections.nCopies(
             base.segments().size(),
-            List.of(new Segment(Family.DIRECTORY, 9, 100, -5, 0, Long.MAX_VALUE)));
+            List.of(new Segment(TableFamily.DIRECTORY, 9, 100, -5, 0, Long.MAX_VALUE)));
     Manifest next =
-        new Manifest(base.epoch() + 1, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+        new Manifest(
+            base.epoch() + 1, 1, base.cut(), ResolutionState.EMPTY, segments, EpochReport.NONE);
     Manifest rival = following(base.cut());
     Manifest tooFar =
-        new Manifest(base.epoch() + 2, 1, base.cut(), Resolution.EMPTY, segments, EpochReport.NONE);
+        new Manifest(
+            base.epoch() + 2, 1, base.cut(), ResolutionState.EMPTY, segments, EpochReport.NONE);
 
     assertThatThrownBy(() -> storage.pointer().publish(tooFar))
         .isInstanceOf(DeposedException.class);
@@ -234,7 +236,7 @@ public abstract class StorageContract {
   }
 
   private static Manifest restored(Manifest base, long emptyEpoch, long epoch) {
-    Provenance.Restore restore = new Provenance.Restore("an export", emptyEpoch, epoch, 0);
+    Provenance.RestoreInfo restore = new Provenance.RestoreInfo("an export", emptyEpoch, epoch, 0);
     return new Manifest(
         epoch,
         0,
@@ -243,7 +245,7 @@ public abstract class StorageContract {
         0,
         base.stacks(),
         base.report(),
-        new Provenance(Format.CURRENT, restore));
+        new Provenance(FormatVersions.CURRENT, restore));
   }
 
   @Test
@@ -265,7 +267,8 @@ public abstract class StorageContract {
 
   @Test
   void theRecordOfAttemptsOutlivesARestart() throws Exception {
-    Attempts attempts = Attempts.of(7).running(Share.of(Share.Kind.ISOLATED, KeyRange.ALL));
+    EpochAttempts attempts =
+        EpochAttempts.of(7).running(PassScope.of(PassScope.Kind.ISOLATED, KeyRange.ALL));
     storage.pointer().record(attempts);
     attempts = attempts.failed("IOException", "no room", 1);
     storage.pointer().record(attempts);

@@ -1,12 +1,12 @@
 package coref.batch.options;
 
-import coref.batch.tables.IdCollisions;
-import coref.batch.tables.Mapping;
+import coref.batch.tables.ColumnMapping;
+import coref.batch.tables.IdCollisionDetector;
 import coref.batch.tables.TableFormat;
-import coref.batch.tables.TableMentions;
-import coref.inference.batch.FileSource;
+import coref.batch.tables.TableMentionReader;
+import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
-import coref.inference.stages.admission.Source;
+import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.io.IOException;
@@ -105,7 +105,7 @@ public final class InputOptions implements Serializable {
     if (sharedIds || tables.size() < 2) {
       return;
     }
-    IdCollisions collisions = new IdCollisions(tables);
+    IdCollisionDetector collisions = new IdCollisionDetector(tables);
     IntStream.range(0, tables.size())
         .parallel()
         .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
@@ -113,7 +113,7 @@ public final class InputOptions implements Serializable {
   }
 
   /** Refuses what was found, unless the user has said that the tables share their ids. */
-  public void requireNone(IdCollisions collisions) {
+  public void requireNone(IdCollisionDetector collisions) {
     Optional<String> found = collisions.describe();
     if (found.isPresent() && !sharedIds) {
       throw new BadInputException(
@@ -125,8 +125,9 @@ public final class InputOptions implements Serializable {
   }
 
   /** The files as {@code resolve} reads them. A table cannot be cut, so one part reads it all. */
-  public Source asSource(List<InputFile> files, Consumer<String> notes) {
-    Source ndjson = new FileSource(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
+  public MentionInput asSource(List<InputFile> files, Consumer<String> notes) {
+    MentionInput ndjson =
+        new FileMentionInput(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
     List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
     return (part, parts, consumer) -> {
       ndjson.read(part, parts, consumer);
@@ -137,7 +138,7 @@ public final class InputOptions implements Serializable {
   }
 
   private void read(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
-    try (TableMentions table = open(file, notes)) {
+    try (TableMentionReader table = open(file, notes)) {
       while (table.next()) {
         consumer.accept(table.mention());
       }
@@ -152,9 +153,9 @@ public final class InputOptions implements Serializable {
   }
 
   /** Opens a table. The notes tell the user how it is read. */
-  public TableMentions open(InputFile file, Consumer<String> notes) throws IOException {
-    Mapping mapping = new Mapping(columns, type, ignored, numbered, prefixed);
-    return TableMentions.open(
+  public TableMentionReader open(InputFile file, Consumer<String> notes) throws IOException {
+    ColumnMapping mapping = new ColumnMapping(columns, type, ignored, numbered, prefixed);
+    return TableMentionReader.open(
         file, formatOf(file).orElseThrow(), Charset.forName(encoding), mapping, lenient, notes);
   }
 }

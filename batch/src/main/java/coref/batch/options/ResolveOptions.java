@@ -1,9 +1,9 @@
 package coref.batch.options;
 
 import coref.inference.batch.InputFile;
-import coref.inference.context.Settings;
+import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Sharding;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -89,8 +89,8 @@ public final class ResolveOptions {
     }
   }
 
-  public Settings settings() {
-    return Settings.STANDARD.withSeed(seed);
+  public InferenceSettings settings() {
+    return InferenceSettings.STANDARD.withSeed(seed);
   }
 
   public static Model readModel(InputFile file) throws IOException {
@@ -102,7 +102,7 @@ public final class ResolveOptions {
   }
 
   /** Tells the user the outcome. */
-  public static void summarize(Resolution resolution, PrintWriter err) {
+  public static void summarize(ResolutionState resolution, PrintWriter err) {
     err.printf("%d mentions name %d entities%n", resolution.mentions(), resolution.entities());
     if (resolution.conflicts() > 0) {
       err.printf(

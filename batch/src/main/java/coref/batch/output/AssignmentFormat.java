@@ -22,7 +22,7 @@ public enum AssignmentFormat {
   PARQUET;
 
   /** Gives each mention's id and its entity's id. */
-  public interface Rows {
+  public interface AssignmentSupplier {
     void forEach(BiConsumer<String, String> consumer) throws IOException;
   }
 
@@ -37,7 +37,7 @@ public enum AssignmentFormat {
   }
 
   /** Leaves the stream open. */
-  public void write(Rows rows, OutputStream out) throws IOException {
+  public void write(AssignmentSupplier rows, OutputStream out) throws IOException {
     if (this == PARQUET) {
       try (ParquetOutput table = ParquetOutput.ofAssignments(out)) {
         rows.forEach(table::add);

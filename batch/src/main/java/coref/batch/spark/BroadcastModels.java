@@ -1,6 +1,6 @@
 package coref.batch.spark;
 
-import coref.inference.context.Models;
+import coref.inference.context.ModelStore;
 import coref.model.Model;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +9,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 
 /** Models as Spark's broadcast variables. Each JVM parses a model once. */
-final class BroadcastModels implements Models {
+final class BroadcastModels implements ModelStore {
   private static final long serialVersionUID = 1L;
   private static final Map<String, Model> PARSED = new ConcurrentHashMap<>();
 

@@ -1,16 +1,16 @@
 package coref.batch.spark;
 
 import coref.inference.dataflow.BatchWorkers;
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.spark.ShardRunner;
 import coref.spark.ShardState;
 import coref.spark.SparkWorkers;
-import coref.store.worker.DropScratchTables;
+import coref.store.worker.DropScratchTablesStage;
 import coref.store.worker.ShardTask;
-import coref.store.worker.Writes;
+import coref.store.worker.StageWrites;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaRDD;
@@ -20,12 +20,12 @@ import org.apache.spark.api.java.JavaSparkContext;
 final class SparkBatchWorkers implements BatchWorkers {
   private final SparkWorkers workers;
 
-  private record Runner(Sharding sharding, int shard) implements ShardRunner {
+  private record InMemoryShardRunner(Sharding sharding, int shard) implements ShardRunner {
     @Override
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
       ShardTask.Result result =
           new ShardTask(stage, sharding, shard, List.of())
-              .runWithoutStorage(earlierWrites.stream().map(Writes::new).toList(), received);
+              .runWithoutStorage(earlierWrites.stream().map(StageWrites::new).toList(), received);
       return new Result(result.writes().bytes(), result.packets(), result.tally());
     }
   }
@@ -33,7 +33,9 @@ final class SparkBatchWorkers implements BatchWorkers {
   SparkBatchWorkers(JavaSparkContext spark, int shards) {
     Sharding sharding = new Sharding(shards);
     List<ShardRunner> runners =
-        IntStream.range(0, shards).<ShardRunner>mapToObj(i -> new Runner(sharding, i)).toList();
+        IntStream.range(0, shards)
+            .<ShardRunner>mapToObj(i -> new InMemoryShardRunner(sharding, i))
+            .toList();
     workers = new SparkWorkers(spark.parallelize(runners, shards));
   }
 
@@ -43,13 +45,13 @@ final class SparkBatchWorkers implements BatchWorkers {
   }
 
   @Override
-  public Tally run(Stage stage) {
+  public Counters run(Stage stage) {
     return workers.run(stage);
   }
 
   @Override
   public void endEpoch() {
-    workers.run(new DropScratchTables());
+    workers.run(new DropScratchTablesStage());
   }
 
   /** One shard in each partition, in their order. */

@@ -1,10 +1,10 @@
 package coref.batch.spark;
 
 import coref.batch.options.InputOptions;
-import coref.batch.tables.IdCollisions;
-import coref.inference.batch.FileSource;
+import coref.batch.tables.IdCollisionDetector;
+import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
-import coref.inference.stages.admission.Source;
+import coref.inference.stages.admission.MentionInput;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -29,7 +29,7 @@ final class SparkInputs {
    * @param notes for the user, on how the table was read
    * @param sample the mentions whose ids have the least hashes, and so the same ids in every table
    */
-  private record Converted(InputFile ndjson, List<String> notes, List<byte[]> sample)
+  private record ConvertedInput(InputFile ndjson, List<String> notes, List<byte[]> sample)
       implements Serializable {}
 
   private SparkInputs() {}
@@ -45,19 +45,21 @@ final class SparkInputs {
     List<InputFile> others = new ArrayList<>();
     files.forEach(
         file ->
-            (options.formatOf(file).isEmpty() && FileSource.isSplittable(file) ? ndjson : others)
+            (options.formatOf(file).isEmpty() && FileMentionInput.isSplittable(file)
+                    ? ndjson
+                    : others)
                 .add(file));
     if (others.isEmpty()) {
       return ndjson;
     }
     int sampleSize = Math.max(1, ID_SAMPLE / others.size());
     spark.setJobDescription("Convert the inputs to NDJSON");
-    List<Converted> converted =
+    List<ConvertedInput> converted =
         spark
             .parallelize(others, others.size())
             .map(file -> convert(file, options, staging, sampleSize))
             .collect();
-    IdCollisions collisions = new IdCollisions(others);
+    IdCollisionDetector collisions = new IdCollisionDetector(others);
     for (int i = 0; i < converted.size(); i++) {
       ndjson.add(converted.get(i).ndjson);
       converted.get(i).notes.forEach(notes);
@@ -69,13 +71,13 @@ final class SparkInputs {
     return ndjson;
   }
 
-  private static Converted convert(
+  private static ConvertedInput convert(
       InputFile file, InputOptions options, StagedOutput staging, int sampleSize)
       throws IOException {
     List<String> notes = new ArrayList<>();
     TreeMap<Long, byte[]> sample = new TreeMap<>();
     int sampled = options.formatOf(file).isPresent() ? sampleSize : 0;
-    Source source = options.asSource(List.of(file), notes::add);
+    MentionInput source = options.asSource(List.of(file), notes::add);
     InputFile ndjson =
         staging.write(
             out ->
@@ -95,6 +97,6 @@ final class SparkInputs {
                         throw new UncheckedIOException(e);
                       }
                     }));
-    return new Converted(ndjson, notes, new ArrayList<>(sample.values()));
+    return new ConvertedInput(ndjson, notes, new ArrayList<>(sample.values()));
   }
 }

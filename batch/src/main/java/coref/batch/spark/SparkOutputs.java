@@ -3,10 +3,10 @@ package coref.batch.spark;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.BatchJob;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.spark.ShardState;
 import java.io.BufferedReader;
@@ -30,7 +30,7 @@ final class SparkOutputs {
   /** Writes one file for each shard, in their order. */
   static List<HadoopFile> writeParts(
       JavaRDD<ShardState> shards,
-      Resolution resolution,
+      ResolutionState resolution,
       AssignmentFormat format,
       StagedOutput output) {
     int generation = resolution.generation();
@@ -44,8 +44,8 @@ final class SparkOutputs {
     state.run(
         (shard, mail, tally) ->
             BatchJob.forEachAssignment(
-                new Lookup(shard, Tables.of(generation)),
-                (id, entity) -> row.accept(id, Ids.format(entity))));
+                new ShardLookup(shard, InferenceTables.of(generation)),
+                (id, entity) -> row.accept(id, EntityIds.format(entity))));
   }
 
   /** Has one task stream the parts, which are TSV, into a single file. */
@@ -75,19 +75,20 @@ final class SparkOutputs {
   }
 
   /** The mentions that lost a conflict. The driver holds one shard's at a time. */
-  static Iterator<Mention> conflicts(JavaRDD<ShardState> shards, Resolution resolution) {
+  static Iterator<Mention> conflicts(JavaRDD<ShardState> shards, ResolutionState resolution) {
     if (resolution.conflicts() == 0) {
       return Collections.emptyIterator();
     }
     Iterator<byte[]> rows = shards.flatMap(SparkOutputs::conflictRows).toLocalIterator();
     return StreamSupport.stream(Spliterators.spliteratorUnknownSize(rows, 0), false)
-        .map(Lookup::mentionOf)
+        .map(ShardLookup::mentionOf)
         .iterator();
   }
 
   private static Iterator<byte[]> conflictRows(ShardState state) throws IOException {
     List<byte[]> rows = new ArrayList<>();
-    state.run((shard, mail, tally) -> shard.scan(Tables.CONFLICTS, (key, row) -> rows.add(row)));
+    state.run(
+        (shard, mail, tally) -> shard.scan(InferenceTables.CONFLICTS, (key, row) -> rows.add(row)));
     return rows.iterator();
   }
 }

@@ -3,13 +3,13 @@ package coref.batch.spark;
 import coref.batch.options.ExitCodes;
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
-import coref.batch.output.Progress;
-import coref.batch.output.Report;
+import coref.batch.output.ProgressReporter;
+import coref.batch.output.ResolveReport;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.BatchJob;
-import coref.inference.batch.FileSource;
+import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import coref.spark.StageFailedException;
@@ -87,7 +87,7 @@ public final class SparkResolve implements Callable<Integer> {
     try (StagedOutput out = StagedOutput.create(files, options.out, inputs);
         StagedOutput savedModel = StagedOutput.create(files, options.savedModel, inputs);
         StagedOutput report = StagedOutput.create(files, options.report, inputs);
-        Progress progress = new Progress(err)) {
+        ProgressReporter progress = new ProgressReporter(err)) {
       progress.doing("waiting for an executor");
       long heap = SparkConnection.probe(spark, inputs.get(0), out);
       hadExecutor = true;
@@ -99,7 +99,7 @@ public final class SparkResolve implements Callable<Integer> {
       SparkBatchWorkers workers = new SparkBatchWorkers(spark, options.shards);
       BatchJob job = new BatchJob(workers, new BroadcastModels(spark), options.settings(), model);
       job.observe(stage -> progress.doing(stage.name()));
-      Resolution resolution = job.resolve(new FileSource(ndjson));
+      ResolutionState resolution = job.resolve(new FileMentionInput(ndjson));
 
       progress.doing("writing");
       if (savedModel != null) {
@@ -109,7 +109,7 @@ public final class SparkResolve implements Callable<Integer> {
         report.commit(
             report.write(
                 stream ->
-                    Report.write(
+                    ResolveReport.write(
                         job, SparkOutputs.conflicts(workers.shards(), resolution), stream)));
       }
       writeAssignment(spark, workers, resolution, out);
@@ -127,7 +127,10 @@ public final class SparkResolve implements Callable<Integer> {
   }
 
   private void writeAssignment(
-      JavaSparkContext spark, SparkBatchWorkers workers, Resolution resolution, StagedOutput out)
+      JavaSparkContext spark,
+      SparkBatchWorkers workers,
+      ResolutionState resolution,
+      StagedOutput out)
       throws IOException {
     spark.setJobDescription("Write the assignment");
     AssignmentFormat format = AssignmentFormat.of(out.destination());

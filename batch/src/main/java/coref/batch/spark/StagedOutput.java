@@ -1,6 +1,6 @@
 package coref.batch.spark;
 
-import coref.batch.output.OutputFile;
+import coref.batch.output.AtomicOutputFile;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
@@ -53,7 +53,7 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
   }
 
   /** Writes a file that nobody sees unless it is committed. */
-  HadoopFile write(OutputFile.Content content) throws IOException {
+  HadoopFile write(AtomicOutputFile.Content content) throws IOException {
     return files.write(folder + "/" + UUID.randomUUID(), content);
   }
 

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import coref.model.mentions.BadInputException;
-import coref.model.mentions.Lines;
+import coref.model.mentions.LineReader;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,7 +33,7 @@ final class CsvTable implements InputTable {
   private static final CsvFactory CSV =
       CsvFactory.builder()
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(Lines.MAX_LINE_BYTES).build())
+              StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
           .build();
 
   private final Charset encoding;
@@ -51,7 +51,7 @@ final class CsvTable implements InputTable {
     } catch (IOException e) {
       throw explained(e);
     }
-    Row header = next();
+    InputRow header = next();
     if (header == null) {
       throw new BadInputException("the file is empty; expected a header, then one mention a row");
     }
@@ -92,13 +92,13 @@ final class CsvTable implements InputTable {
   }
 
   @Override
-  public Row next() throws IOException {
+  public InputRow next() throws IOException {
     try {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         number = parser.currentLocation().getLineNr();
         List<String> cells = cells();
         if (!cells.stream().allMatch(String::isBlank)) {
-          return new Row(cells, Map.of());
+          return new InputRow(cells, Map.of());
         }
       }
       return null;
@@ -112,7 +112,7 @@ final class CsvTable implements InputTable {
     for (int chars = 0; parser.nextToken() == JsonToken.VALUE_STRING; ) {
       cells.add(parser.getText());
       chars += 1 + parser.getTextLength();
-      if (chars > Lines.MAX_LINE_BYTES) {
+      if (chars > LineReader.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; look for a missing line break");
       }
     }

@@ -13,12 +13,12 @@ interface InputTable extends Closeable {
    * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
    * @param pairs what Parquet's columns of maps hold, by column
    */
-  record Row(List<String> cells, Map<Integer, Map<String, String>> pairs) {}
+  record InputRow(List<String> cells, Map<Integer, Map<String, String>> pairs) {}
 
   List<String> columns();
 
   /** The next row, or null at the end. */
-  Row next() throws IOException;
+  InputRow next() throws IOException;
 
   /** Where the row last read begins: its line in CSV, and its count from 1 in Parquet. */
   long number();

@@ -15,7 +15,7 @@ record ParquetInput(InputFile file) implements org.apache.parquet.io.InputFile {
 
   @Override
   public SeekableInputStream newStream() throws IOException {
-    Reopening stream = new Reopening(file);
+    ReopeningStream stream = new ReopeningStream(file);
     return new DelegatingSeekableInputStream(stream) {
       @Override
       public long getPos() {
@@ -29,11 +29,11 @@ record ParquetInput(InputFile file) implements org.apache.parquet.io.InputFile {
     };
   }
 
-  private static final class Reopening extends FilterInputStream {
+  private static final class ReopeningStream extends FilterInputStream {
     private final InputFile file;
     private long position;
 
-    Reopening(InputFile file) throws IOException {
+    ReopeningStream(InputFile file) throws IOException {
       super(file.open(0));
       this.file = file;
     }

@@ -41,7 +41,7 @@ public final class ParquetOutput implements Closeable {
       throws IOException {
     schema = MessageTypeParser.parseMessageType("message mention {" + columns + "}");
     writer =
-        ExampleParquetWriter.builder(new Stream(out))
+        ExampleParquetWriter.builder(new StreamOutputFile(out))
             .withConf(new PlainParquetConfiguration())
             .withType(schema)
             .withExtraMetaData(metadata)
@@ -102,11 +102,11 @@ public final class ParquetOutput implements Closeable {
   }
 
   /** A stream, as the library wants a file: it only ever asks how much it has written. */
-  private static final class Stream extends PositionOutputStream implements OutputFile {
+  private static final class StreamOutputFile extends PositionOutputStream implements OutputFile {
     private final OutputStream out;
     private long position;
 
-    Stream(OutputStream out) {
+    StreamOutputFile(OutputStream out) {
       this.out = out;
     }
 

@@ -62,7 +62,7 @@ final class ParquetTable implements InputTable {
   }
 
   @Override
-  public Row next() {
+  public InputRow next() {
     try {
       while (left == 0) {
         PageReadStore group = file.readNextRowGroup();
@@ -84,7 +84,7 @@ final class ParquetTable implements InputTable {
     }
   }
 
-  private Row row(Group values) {
+  private InputRow row(Group values) {
     List<String> cells = new ArrayList<>();
     Map<Integer, Map<String, String>> pairs = new HashMap<>();
     for (int column = 0; column < schema.getFieldCount(); column++) {
@@ -93,7 +93,7 @@ final class ParquetTable implements InputTable {
       }
       cells.add(pairs.containsKey(column) ? "" : ParquetText.of(values, column));
     }
-    return new Row(cells, pairs);
+    return new InputRow(cells, pairs);
   }
 
   @Override

@@ -3,13 +3,13 @@ package coref.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import coref.batch.output.OutputFile;
+import coref.batch.output.AtomicOutputFile;
 import coref.batch.tables.ParquetOutput;
 import coref.cli.options.ClientOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.model.mentions.BadInputException;
-import coref.server.client.Exporter;
-import coref.store.export.Export;
+import coref.server.client.ExportClient;
+import coref.store.export.ExportFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ public final class ExportCommand implements Callable<Integer> {
       throw new BadInputException("--part and --parts go together; give both, or neither.");
     }
     if (epoch != null) {
-      Ranges.check("--epoch", epoch, 0, Long.MAX_VALUE);
+      OptionChecks.check("--epoch", epoch, 0, Long.MAX_VALUE);
     }
     JsonNode snapshot = ParquetOutput.isAskedFor(out) ? exportTable() : export(out);
     String what = part == null ? "Exported" : "Exported part " + part + " of " + parts;
@@ -63,23 +63,23 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private JsonNode export(Path folder) throws IOException, InterruptedException {
-    Exporter exporter = new Exporter(service.client(PATIENCE), folder);
+    ExportClient exporter = new ExportClient(service.client(PATIENCE), folder);
     String which = epoch == null ? "latest" : epoch.toString();
     return part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
   }
 
   /** By way of an ordinary export, which knows how to outlast a broken stream. */
   private JsonNode exportTable() throws IOException, InterruptedException {
-    OutputFile.check(out, List.of());
+    AtomicOutputFile.check(out, List.of());
     Path folder = Files.createTempDirectory(out.toAbsolutePath().getParent(), ".coref-export");
     try {
       JsonNode snapshot = export(folder);
-      OutputFile.write(
+      AtomicOutputFile.write(
           out,
           stream -> {
             try (ParquetOutput table =
                 ParquetOutput.ofMentions(stream, snapshot.path("epoch").asLong())) {
-              new Export(folder).forEachResolved(table::add);
+              new ExportFolder(folder).forEachResolved(table::add);
             }
           });
       return snapshot;

@@ -1,16 +1,16 @@
 package coref.cli.client;
 
 import coref.batch.options.InputOptions;
-import coref.batch.output.Progress;
-import coref.batch.tables.TableMentions;
+import coref.batch.output.ProgressReporter;
+import coref.batch.tables.TableMentionReader;
 import coref.cli.options.ClientOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.server.client.CorefClient;
-import coref.server.client.FailureWatch;
-import coref.server.client.Feed;
+import coref.server.client.EpochFailureMonitor;
+import coref.server.client.IngestClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -61,13 +61,13 @@ public final class IngestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
-    Ranges.check("--parallel", requests, 1, 4096);
-    Ranges.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
+    OptionChecks.check("--parallel", requests, 1, 4096);
+    OptionChecks.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
     input.check(inputs());
     CorefClient client = service.client(PATIENCE);
-    Feed feed = new Feed(client, requests);
+    IngestClient feed = new IngestClient(client, requests);
     PrintWriter out = spec.commandLine().getOut();
-    try (Progress progress = new Progress(spec.commandLine().getErr())) {
+    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
       if (!unchecked) {
         progress.doing("checking the files");
         check();
@@ -76,7 +76,8 @@ public final class IngestCommand implements Callable<Integer> {
       send(feed);
       out.println(feed.acknowledged() + " mentions acknowledged.");
       if (await) {
-        FailureWatch failures = new FailureWatch(client, Duration.ofSeconds(failureTimeout));
+        EpochFailureMonitor failures =
+            new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout));
         progress.doing(
             () ->
                 Objects.requireNonNullElse(
@@ -89,14 +90,14 @@ public final class IngestCommand implements Callable<Integer> {
 
   private void check() throws IOException, InterruptedException {
     try {
-      Feed.check(files, asLines(note -> {}));
+      IngestClient.check(files, asLines(note -> {}));
       input.requireDistinctIds(inputs());
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
   }
 
-  private void send(Feed feed) throws IOException, InterruptedException {
+  private void send(IngestClient feed) throws IOException, InterruptedException {
     try {
       feed.send(files, asLines(spec.commandLine().getErr()::println));
     } catch (BadInputException e) {
@@ -110,14 +111,14 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   /** The files as they are sent. The notes tell the user how tables were read. */
-  private Feed.Format asLines(Consumer<String> notes) {
+  private IngestClient.LineFormat asLines(Consumer<String> notes) {
     return (file, lines) -> {
       InputFile local = LocalFile.of(file);
       if (input.formatOf(local).isEmpty()) {
-        Feed.Format.NDJSON.read(file, lines);
+        IngestClient.LineFormat.NDJSON.read(file, lines);
         return;
       }
-      try (TableMentions table = input.open(local, notes)) {
+      try (TableMentionReader table = input.open(local, notes)) {
         while (table.next()) {
           lines.accept(table.line(), table.number());
         }

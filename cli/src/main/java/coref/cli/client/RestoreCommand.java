@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
 import coref.server.client.RestoreClient;
-import coref.store.export.Verifier;
+import coref.store.export.ExportVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -72,8 +72,8 @@ public final class RestoreCommand implements Callable<Integer> {
       return 0;
     }
     Runtime runtime = Runtime.getRuntime();
-    Verifier verifier =
-        new Verifier(temporary, runtime.availableProcessors(), runtime.maxMemory() / 2);
+    ExportVerifier verifier =
+        new ExportVerifier(temporary, runtime.availableProcessors(), runtime.maxMemory() / 2);
     Optional<JsonNode> restored =
         someSlices
             ? client.restoreSome(folders, verifier, above)

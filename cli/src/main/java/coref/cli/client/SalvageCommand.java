@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
 import coref.server.client.CorefClient;
-import coref.server.client.RefusedException;
+import coref.server.client.ErrorResponseException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -91,7 +91,7 @@ public final class SalvageCommand implements Callable<Integer> {
   private void consent(CorefClient client) throws IOException, InterruptedException {
     try {
       client.post("/v1/salvage?nodes_are_gone=" + nodesAreGone, "");
-    } catch (RefusedException e) {
+    } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;
       }

@@ -1,9 +1,9 @@
 package coref.cli.client;
 
 import coref.cli.options.ClientOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.model.mentions.MentionJson;
-import coref.query.NameQuery;
+import coref.query.SearchRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -52,16 +52,16 @@ public final class SearchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Ranges.check("--limit", limit, 1, NameQuery.MAX_LIMIT);
-    Ranges.check("--filings", filings, 1, Integer.MAX_VALUE);
-    NameQuery query =
-        new NameQuery(
+    OptionChecks.check("--limit", limit, 1, SearchRequest.MAX_LIMIT);
+    OptionChecks.check("--filings", filings, 1, Integer.MAX_VALUE);
+    SearchRequest query =
+        new SearchRequest(
             String.join(" ", words),
             type == null ? null : MentionJson.type(type),
             attrs,
             limit,
             /* similar= */ true);
-    Findings findings = Findings.of(service.client(PATIENCE), query, filings);
+    SearchResultPrinter findings = SearchResultPrinter.of(service.client(PATIENCE), query, filings);
     if (json) {
       findings.entities().forEach(spec.commandLine().getOut()::println);
     } else {

@@ -2,7 +2,7 @@ package coref.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
-import coref.server.client.FailureWatch;
+import coref.server.client.EpochFailureMonitor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -57,7 +57,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   static void print(JsonNode status, PrintWriter out) {
     JsonNode snapshot = status.path("snapshot");
-    String failure = FailureWatch.describe(status.path("epochs"));
+    String failure = EpochFailureMonitor.describe(status.path("epochs"));
     out.println(
         failure == null ? describe(snapshot) : describe(snapshot, "OUT OF DATE") + "\n" + failure);
     if (status.path("upgrading").asBoolean()) {

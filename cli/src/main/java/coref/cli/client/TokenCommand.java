@@ -2,8 +2,8 @@ package coref.cli.client;
 
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
-import coref.server.gateway.http.Role;
-import coref.server.gateway.http.Tokens;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.TokenRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
@@ -16,14 +16,14 @@ public final class TokenCommand implements Runnable {
   @Spec CommandSpec spec;
 
   @Parameters(paramLabel = "ROLE", description = "read, for analysts; or write, for feeds.")
-  Role role;
+  TokenRole role;
 
   @Override
   public void run() {
     String admin = ClientOptions.token();
-    if (Tokens.isDerived(admin)) {
+    if (AccessTokens.isDerived(admin)) {
       throw new BadInputException("COREF_TOKEN is a lesser token; set it to the admin token.");
     }
-    spec.commandLine().getOut().println(new Tokens(admin).of(role));
+    spec.commandLine().getOut().println(new AccessTokens(admin).of(role));
   }
 }

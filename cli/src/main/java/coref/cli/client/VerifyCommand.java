@@ -1,8 +1,8 @@
 package coref.cli.client;
 
 import coref.model.mentions.BadInputException;
-import coref.store.export.Claim;
-import coref.store.export.Verifier;
+import coref.store.export.ExportVerifier;
+import coref.store.export.SnapshotClaim;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
     })
 public final class VerifyCommand implements Callable<Integer> {
   /** The three steps that verify a snapshot on several machines. */
-  static final class Step {
+  static final class StepOptions {
     @Option(
         names = "--split",
         paramLabel = "OUT",
@@ -49,7 +49,7 @@ public final class VerifyCommand implements Callable<Integer> {
   List<Path> paths;
 
   @ArgGroup(heading = "For a snapshot too large for one machine (see docs/verify.md):%n")
-  Step step = new Step();
+  StepOptions step = new StepOptions();
 
   @Option(
       names = "--tmp",
@@ -70,13 +70,14 @@ public final class VerifyCommand implements Callable<Integer> {
     if (threads < 1) {
       throw new BadInputException("--threads is " + threads + "; expected 1 or more");
     }
-    Verifier verifier = new Verifier(temporary, threads, Runtime.getRuntime().maxMemory() / 2);
+    ExportVerifier verifier =
+        new ExportVerifier(temporary, threads, Runtime.getRuntime().maxMemory() / 2);
     PrintWriter out = spec.commandLine().getOut();
     if (noScore) {
       if (step.split != null || step.score || step.add) {
         throw new BadInputException("--no-score takes all slices at once, and no step");
       }
-      Claim claim = verifier.verify(paths, false);
+      SnapshotClaim claim = verifier.verify(paths, false);
       out.printf(
           "epoch %d is intact: %d mentions, each exactly once, in %d entities; its score was not checked%n",
           claim.epoch(), claim.mentions(), claim.entities());
@@ -90,7 +91,7 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       out.println(verifier.score(paths.get(0)).toJson());
     } else {
-      Claim claim = step.add ? Verifier.add(paths) : verifier.verify(paths);
+      SnapshotClaim claim = step.add ? ExportVerifier.add(paths) : verifier.verify(paths);
       out.println(
           "epoch "
               + claim.epoch()

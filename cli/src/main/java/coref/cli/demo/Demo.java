@@ -2,21 +2,21 @@ package coref.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.FormatMethod;
-import coref.cli.client.Findings;
+import coref.cli.client.SearchResultPrinter;
 import coref.model.mentions.Mention;
-import coref.query.NameQuery;
+import coref.query.SearchRequest;
 import coref.server.client.CorefClient;
-import coref.server.client.Exporter;
-import coref.server.client.Feed;
-import coref.store.export.Claim;
-import coref.store.export.Verifier;
-import coref.tools.corpus.Corpus;
+import coref.server.client.ExportClient;
+import coref.server.client.IngestClient;
+import coref.store.export.ExportVerifier;
+import coref.store.export.SnapshotClaim;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.evaluation.FileEvaluation;
-import coref.tools.evaluation.Scores;
+import coref.tools.evaluation.QualityScores;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -28,11 +28,11 @@ import java.util.Map;
 final class Demo {
   private static final long SEED = 1;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final NameQuery QUESTION =
-      new NameQuery(Corpus.DEMO_NAME, Mention.Type.PERSON, Map.of(), 4);
+  private static final SearchRequest QUESTION =
+      new SearchRequest(SyntheticCorpus.DEMO_NAME, Mention.Type.PERSON, Map.of(), 4);
 
   private final DemoService service;
-  private final Corpus corpus;
+  private final SyntheticCorpus corpus;
   private final Path files;
   private final PrintWriter out;
   private CorefClient client;
@@ -41,7 +41,8 @@ final class Demo {
   Demo(DemoService service, long mentions, PrintWriter out) {
     this.service = service;
     this.corpus =
-        new Corpus(Recipe.of(Profile.ORDINARY, SEED, mentions).withDays(1, mentions * 3 / 100));
+        new SyntheticCorpus(
+            CorpusSpec.of(CorpusProfile.ORDINARY, SEED, mentions).withDays(1, mentions * 3 / 100));
     this.files = service.folder().resolve("corpus");
     this.out = out;
   }
@@ -65,8 +66,10 @@ final class Demo {
         "A day of new filings arrives. Only what it touches is sampled again",
         "ingest day1.ndjson --wait");
     ingest(1);
-    step("Which filings name the same " + Corpus.DEMO_NAME + "?", "search " + Corpus.DEMO_NAME);
-    Findings.of(client, QUESTION, 5).print(out);
+    step(
+        "Which filings name the same " + SyntheticCorpus.DEMO_NAME + "?",
+        "search " + SyntheticCorpus.DEMO_NAME);
+    SearchResultPrinter.of(client, QUESTION, 5).print(out);
     step("Check the snapshot offline, from the raw mentions", "export --out DIR; coref verify DIR");
     check();
     if (nodes != null) {
@@ -89,7 +92,7 @@ final class Demo {
 
   private void ingest(int day) throws IOException, InterruptedException {
     long began = System.nanoTime();
-    Feed feed = new Feed(client, 4);
+    IngestClient feed = new IngestClient(client, 4);
     feed.send(List.of(CorpusFolder.file(files, day)));
     JsonNode snapshot = feed.awaitSettled();
     say(
@@ -102,12 +105,13 @@ final class Demo {
 
   private void check() throws IOException, InterruptedException {
     Path export = service.folder().resolve("export");
-    new Exporter(client, export).write("latest", 0, 1);
-    Verifier verifier = new Verifier(service.folder(), CORES, Runtime.getRuntime().maxMemory() / 4);
-    Claim claim = verifier.verify(List.of(export));
+    new ExportClient(client, export).write("latest", 0, 1);
+    ExportVerifier verifier =
+        new ExportVerifier(service.folder(), CORES, Runtime.getRuntime().maxMemory() / 4);
+    SnapshotClaim claim = verifier.verify(List.of(export));
     say("Each of the %,d mentions is in exactly one entity, and the score", claim.mentions());
     say("recomputes to the very integer that was published: %d.", claim.score());
-    Scores scores =
+    QualityScores scores =
         FileEvaluation.score(
             files.resolve("truth.tsv"), export.resolve("assignments-00000.tsv"), false);
     say(
@@ -116,10 +120,10 @@ final class Demo {
   }
 
   private void loseNode() throws IOException, InterruptedException {
-    step("Kill a node, and ask again", "search " + Corpus.DEMO_NAME);
-    Findings before = Findings.of(client, QUESTION, 5);
+    step("Kill a node, and ask again", "search " + SyntheticCorpus.DEMO_NAME);
+    SearchResultPrinter before = SearchResultPrinter.of(client, QUESTION, 5);
     String victim = service.killNode();
-    if (!Findings.of(client, QUESTION, 5).equals(before)) {
+    if (!SearchResultPrinter.of(client, QUESTION, 5).equals(before)) {
       throw new IOException("The answer changed when " + victim + " was killed. That is a bug.");
     }
     say("All processes of %s are dead, and the answer is the same.", victim);

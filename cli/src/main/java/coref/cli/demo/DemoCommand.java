@@ -1,6 +1,6 @@
 package coref.cli.demo;
 
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.cluster.config.NodeConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -31,9 +31,9 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Ranges.check("--mentions", mentions, 1000, 200_000);
+    OptionChecks.check("--mentions", mentions, 1000, 200_000);
     if (nodes != null) {
-      Ranges.check("--nodes", nodes, NodeConfig.COPIES, 1000);
+      OptionChecks.check("--nodes", nodes, NodeConfig.COPIES, 1000);
     }
     Configurator.setLevel("coref", Level.WARN);
     try (DemoService service = new DemoService()) {

@@ -3,10 +3,10 @@ package coref.cli.demo;
 import coref.cli.service.ClusterUpCommand;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
-import coref.cluster.node.LocalCluster.Listing;
-import coref.cluster.node.LocalCluster.Plan;
+import coref.cluster.node.LocalCluster.ClusterFile;
+import coref.cluster.node.LocalCluster.Settings;
 import coref.server.client.CorefClient;
-import coref.server.gateway.http.Listener;
+import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import java.io.IOException;
 import java.net.URI;
@@ -42,15 +42,19 @@ final class DemoService implements AutoCloseable {
     String token = UUID.randomUUID().toString();
     service =
         new LocalService(
-            folder.resolve("service"), Listener.loopback(), token, LocalService.Settings.DEFAULT);
+            folder.resolve("service"),
+            ListenAddress.loopback(),
+            token,
+            LocalService.Settings.DEFAULT);
     return new CorefClient(List.of(service.url()), token, PATIENCE);
   }
 
   CorefClient startCluster(int nodes) throws IOException, InterruptedException {
     cluster = new LocalCluster(folder.resolve("cluster"));
-    Plan plan =
-        new Plan(nodes, Optional.empty(), nodes, 1, NODE_MEMORY_MB, LOST_AFTER_SECONDS, Map.of());
-    Listing listing = ClusterUpCommand.up(cluster, plan);
+    Settings plan =
+        new Settings(
+            nodes, Optional.empty(), nodes, 1, NODE_MEMORY_MB, LOST_AFTER_SECONDS, Map.of());
+    ClusterFile listing = ClusterUpCommand.up(cluster, plan);
     List<URI> urls = listing.nodes().stream().map(node -> URI.create(node.url())).toList();
     return new CorefClient(urls, listing.token(), PATIENCE);
   }

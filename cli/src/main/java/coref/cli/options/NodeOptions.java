@@ -1,6 +1,6 @@
 package coref.cli.options;
 
-import coref.cluster.node.LocalCluster.Plan;
+import coref.cluster.node.LocalCluster.Settings;
 import coref.model.mentions.BadInputException;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,8 +44,8 @@ public final class NodeOptions {
   public Map<String, String> settings = new HashMap<>();
 
   /** For nodes on this machine: small ones, unless the user says otherwise. */
-  public Plan plan(int nodes, Optional<Integer> port) {
-    return new Plan(
+  public Settings plan(int nodes, Optional<Integer> port) {
+    return new Settings(
         nodes,
         port,
         shardsFor(nodes),

@@ -1,7 +1,7 @@
 package coref.cli.service;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.storage.Drain;
+import coref.cluster.storage.NodeDrain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ final class ClusterDrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig via = NodeConfig.load(dir);
     String node = id == null ? via.id() : id;
-    try (Drain drain = new Drain(via, node)) {
+    try (NodeDrain drain = new NodeDrain(via, node)) {
       if (undo) {
         drain.undo();
       } else {
@@ -45,7 +45,7 @@ final class ClusterDrainCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void await(Drain drain, String node) throws InterruptedException {
+  private void await(NodeDrain drain, String node) throws InterruptedException {
     PrintWriter progress = spec.commandLine().getErr();
     while (true) {
       try {

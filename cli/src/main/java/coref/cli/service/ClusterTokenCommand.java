@@ -1,6 +1,6 @@
 package coref.cli.service;
 
-import coref.cluster.config.Secret;
+import coref.cluster.config.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -22,7 +22,7 @@ final class ClusterTokenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    spec.commandLine().getOut().println(Secret.read(secretFile).adminToken());
+    spec.commandLine().getOut().println(ClusterSecret.read(secretFile).adminToken());
     return 0;
   }
 }

@@ -2,11 +2,11 @@ package coref.cli.service;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.options.NodeOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
-import coref.cluster.node.LocalCluster.Listing;
-import coref.cluster.node.LocalCluster.Plan;
+import coref.cluster.node.LocalCluster.ClusterFile;
+import coref.cluster.node.LocalCluster.Settings;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,11 +60,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
     LocalCluster cluster = new LocalCluster(dir);
     int existing = cluster.nodes().size();
     if (existing > 0 && options.shards != null) {
-      Ranges.requireSameShards(options.shards, cluster.nodes().get(0).shards(), dir);
+      OptionChecks.requireSameShards(options.shards, cluster.nodes().get(0).shards(), dir);
     }
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
     spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
-    Listing listing = up(cluster, options.plan(count, port));
+    ClusterFile listing = up(cluster, options.plan(count, port));
     PrintWriter out = spec.commandLine().getOut();
     listing.nodes().forEach(node -> out.println(node.id() + "\t" + node.url()));
     out.flush();
@@ -76,12 +76,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
    * Returns when every node serves. A cluster that was down and does not come up is stopped, unless
    * it is upgrading: that would begin again.
    */
-  public static Listing up(LocalCluster cluster, Plan plan)
+  public static ClusterFile up(LocalCluster cluster, Settings plan)
       throws IOException, InterruptedException {
     cluster.plan(plan);
     boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
     try {
-      Listing listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
+      ClusterFile listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
       cluster.await(node -> probe(node) == Readiness.SERVING, PATIENCE);
       return listing;
     } catch (IOException e) {

@@ -2,10 +2,10 @@ package coref.cli.service;
 
 import com.sun.management.OperatingSystemMXBean;
 import coref.cli.options.NodeOptions;
-import coref.cluster.config.Address;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.node.Node;
-import coref.cluster.process.Child;
+import coref.cluster.node.NodeSupervisor;
+import coref.cluster.process.ChildSpec;
 import coref.model.mentions.BadInputException;
 import coref.server.node.DistributorMain;
 import coref.server.node.NodeServer;
@@ -45,7 +45,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--port",
       description = "The first of its 16 ports, and that of HTTP. Default: ${DEFAULT-VALUE}.")
-  int port = Address.DEFAULT_PORT;
+  int port = NodeAddress.DEFAULT_PORT;
 
   @Option(names = "--id", description = "Its name. Default: HOST-PORT.")
   String id;
@@ -61,13 +61,13 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
-    Node.run(node, NodeCommand::roles);
+    NodeSupervisor.run(node, NodeCommand::roles);
     return 0;
   }
 
   /** What a node runs besides its voter and its bookie. */
-  private static List<Child> roles(NodeConfig node) {
-    List<Child> roles = new ArrayList<>(NodeServer.children(node));
+  private static List<ChildSpec> roles(NodeConfig node) {
+    List<ChildSpec> roles = new ArrayList<>(NodeServer.children(node));
     roles.addAll(DistributorMain.children(node));
     return roles;
   }
@@ -80,8 +80,8 @@ public final class NodeCommand implements Callable<Integer> {
     return new NodeConfig(
         id == null ? host + "-" + port : id,
         dir.toAbsolutePath().normalize().toString(),
-        new Address(host, port),
-        seeds.stream().map(Address::parse).toList(),
+        new NodeAddress(host, port),
+        seeds.stream().map(NodeAddress::parse).toList(),
         secretFile.toAbsolutePath().toString(),
         options.shardsFor(seeds.size()),
         options.coresOr(Runtime.getRuntime().availableProcessors()),

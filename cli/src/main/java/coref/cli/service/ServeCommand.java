@@ -3,14 +3,14 @@ package coref.cli.service;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cli.options.ClientOptions;
-import coref.cli.options.Ranges;
-import coref.cluster.config.Address;
-import coref.cluster.config.Secret;
+import coref.cli.options.OptionChecks;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
 import coref.distributor.EpochLoop;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Listener;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
 import coref.store.local.LocalStorage;
@@ -38,7 +38,7 @@ public final class ServeCommand implements Callable<Integer> {
   Path dir;
 
   @Option(names = "--port", paramLabel = "P", description = "0 for any that is free.")
-  int port = Address.DEFAULT_PORT;
+  int port = NodeAddress.DEFAULT_PORT;
 
   @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on.")
   String host = "127.0.0.1";
@@ -65,7 +65,7 @@ public final class ServeCommand implements Callable<Integer> {
       names = "--backlog",
       paramLabel = "N",
       description = "How many mentions may wait for each shard. A small heap lowers it.")
-  long backlog = Limits.DEFAULT.backlogPerShard();
+  long backlog = GatewayLimits.DEFAULT.backlogPerShard();
 
   @Option(
       names = "--idle-search",
@@ -76,11 +76,11 @@ public final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Listener listener = new Listener(host, port, certificate, key);
+    ListenAddress listener = new ListenAddress(host, port, certificate, key);
     Settings settings = settings();
     if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
       try (LocalStorage storage = LocalStorage.open(dir, shards)) {
-        Ranges.requireSameShards(shards, storage.pointer().latest().sharding().shards(), dir);
+        OptionChecks.requireSameShards(shards, storage.pointer().latest().sharding().shards(), dir);
       }
     }
     Optional<String> given = ClientOptions.tokenIfSet();
@@ -105,20 +105,20 @@ public final class ServeCommand implements Callable<Integer> {
     if (Files.exists(dir) && !Files.isDirectory(dir)) {
       throw new BadInputException(dir + " is a file; --dir takes a folder.");
     }
-    Ranges.check("--shards", shards, 1, Sharding.BUCKETS);
-    Ranges.check("--threads", threads, 1, 4096);
-    Ranges.check("--retention", retention, 0, Integer.MAX_VALUE);
-    Ranges.check("--backlog", backlog, 1, Integer.MAX_VALUE);
+    OptionChecks.check("--shards", shards, 1, Sharding.BUCKETS);
+    OptionChecks.check("--threads", threads, 1, 4096);
+    OptionChecks.check("--retention", retention, 0, Integer.MAX_VALUE);
+    OptionChecks.check("--backlog", backlog, 1, Integer.MAX_VALUE);
     return new Settings(
         shards,
         threads,
         Duration.ofSeconds(retention),
-        Limits.DEFAULT.withBacklogPerShard(backlog),
+        GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
         EpochLoop.Settings.parseIdleDelay(idleSearch));
   }
 
   private static String tokenIn(Path file) throws IOException {
-    Secret.readOrCreate(file);
+    ClusterSecret.readOrCreate(file);
     return Files.readString(file, UTF_8).strip();
   }
 

@@ -1,26 +1,26 @@
 package coref.cli.tools;
 
-import coref.inference.batch.FileSource;
+import coref.inference.batch.FileMentionInput;
+import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.LocalFile;
-import coref.inference.batch.Resolver;
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
-import coref.inference.dataflow.Tally;
-import coref.inference.moves.Effort;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
 import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
-import coref.inference.sampler.Tactics;
-import coref.inference.schema.Resolution;
-import coref.inference.subentities.Part;
-import coref.inference.subentities.Whole;
+import coref.inference.sampler.SamplerSettings;
+import coref.inference.schema.ResolutionState;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionFiles;
 import coref.tools.bench.Baseline;
 import coref.tools.evaluation.AssignmentFile;
-import coref.tools.evaluation.Evaluation;
-import coref.tools.evaluation.Scores.Measure;
+import coref.tools.evaluation.ClusteringEvaluation;
+import coref.tools.evaluation.QualityScores.PrecisionRecall;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,8 +84,9 @@ public final class AblateCommand implements Runnable {
     new AssignmentFile(truthFile).forEach((id, entity) -> truth.put(id, Hashes.of(entity)));
     Model model;
     // One model for all. Finding it also warms the compiler, which would otherwise tax the first.
-    try (Resolver resolver = new Resolver(shards, 1, Settings.STANDARD, null)) {
-      resolver.resolve(new FileSource(List.of(LocalFile.of(file))));
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(shards, 1, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(new FileMentionInput(List.of(LocalFile.of(file))));
       model = resolver.model();
     }
     PrintWriter out = spec.commandLine().getOut();
@@ -103,30 +104,30 @@ public final class AblateCommand implements Runnable {
 
   private void printRounds(
       Baseline baseline, Model model, Map<String, Long> truth, PrintWriter out) {
-    try (Resolver resolver =
-        new Resolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(baseline.shards(shards), 1, baseline.settings(seed), model)) {
       double spent = 0;
       boolean settled = false;
       int passes = 0;
       for (int round = 1; spent < seconds && (!settled || passes < idlePasses); round++) {
         double start = cpuSeconds();
-        Resolution resolution =
+        ResolutionState resolution =
             round == 1
-                ? resolver.advance(new FileSource(List.of(LocalFile.of(file))), false)
+                ? resolver.advance(new FileMentionInput(List.of(LocalFile.of(file))), false)
                 : settled ? resolver.searchAgain(++passes, 1) : resolver.advance();
         spent += cpuSeconds() - start;
         settled = baseline.settles() && resolution.settled();
-        Tally totals = resolver.totals();
-        Measure quality = quality(resolver, truth);
+        Counters totals = resolver.totals();
+        PrecisionRecall quality = quality(resolver, truth);
         out.printf(
             Locale.ROOT,
             "%s,%d,%.2f,%d,%d,%d,%d,%.4f,%.4f,%.4f%n",
             baseline.label() + (passes > 0 ? "+idle" : ""),
             round,
             spent,
-            totals.get(Counts.PROPOSALS),
-            totals.get(Counts.ACCEPTED),
-            totals.get(Counts.MOVED_MENTIONS),
+            totals.get(CounterNames.PROPOSALS),
+            totals.get(CounterNames.ACCEPTED),
+            totals.get(CounterNames.MOVED_MENTIONS),
             resolution.score(),
             quality.precision(),
             quality.recall(),
@@ -135,8 +136,8 @@ public final class AblateCommand implements Runnable {
     }
   }
 
-  private Measure quality(Resolver resolver, Map<String, Long> truth) {
-    Evaluation evaluation = new Evaluation();
+  private PrecisionRecall quality(InMemoryResolver resolver, Map<String, Long> truth) {
+    ClusteringEvaluation evaluation = new ClusteringEvaluation();
     resolver.forEachAssignment(
         (id, entity) -> {
           if (!truth.containsKey(id)) {
@@ -149,16 +150,17 @@ public final class AblateCommand implements Runnable {
 
   /** One worker owns everything and settles; then it samples at rising temperatures. */
   private void printAcceptance(Model model, PrintWriter out) {
-    List<Whole> singletons = new ArrayList<>();
-    MentionFiles.read(file, m -> singletons.add(Whole.of(Part.arrival(0, model.summarize(m)))));
+    List<UnpackedEntity> singletons = new ArrayList<>();
+    MentionFiles.read(
+        file, m -> singletons.add(UnpackedEntity.of(MoveUnit.arrival(0, model.summarize(m)))));
     OwnedEntities entities = new OwnedEntities(model, singletons);
-    Sampler settling = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+    Sampler settling = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
     settling.anneal();
     settling.settle();
     out.println("temperature,acceptance,score");
     for (double temperature : TEMPERATURES) {
-      Effort effort = new Effort();
-      Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, effort);
+      WorkCounter effort = new WorkCounter();
+      Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, effort);
       for (int sweep = 0; sweep < 5; sweep++) {
         sampler.sweep(temperature);
       }
@@ -169,34 +171,36 @@ public final class AblateCommand implements Runnable {
 
   /** One worker owns everything and settles greedily; then each temperature gets the same work. */
   private void printAnnealing(Model model, Map<String, Long> truth, PrintWriter out) {
-    List<Part> parts = new ArrayList<>();
+    List<MoveUnit> parts = new ArrayList<>();
     List<Long> labels = new ArrayList<>();
     MentionFiles.read(
         file,
         mention -> {
-          parts.add(Part.arrival(parts.size(), model.summarize(mention)));
+          parts.add(MoveUnit.arrival(parts.size(), model.summarize(mention)));
           labels.add(truth.get(mention.id()));
         });
     out.println("temperature,score,precision,recall,f1");
     for (double temperature : REHEATED_FROM) {
       OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
-      Sampler placing = new Sampler(entities, new Tactics(true, true, 0, 1), seed, new Effort());
+      Sampler placing =
+          new Sampler(entities, new SamplerSettings(true, true, 0, 1), seed, new WorkCounter());
       placing.place();
       placing.settle();
-      Tactics tactics = new Tactics(true, true, temperature, REHEATED_SWEEPS, temperature > 0);
-      Effort effort = new Effort();
+      SamplerSettings tactics =
+          new SamplerSettings(true, true, temperature, REHEATED_SWEEPS, temperature > 0);
+      WorkCounter effort = new WorkCounter();
       for (int run = 1; effort.work() < WORK_PER_MENTION * parts.size(); run++) {
         Sampler sampler = new Sampler(entities, tactics, seed + run, effort);
         sampler.reconsiderAll();
         sampler.settle();
         effort.score(parts.size() / 100 + 1); // So that it ends even if there is nothing to try.
       }
-      Evaluation evaluation = new Evaluation();
-      for (Whole entity : entities.entities()) {
+      ClusteringEvaluation evaluation = new ClusteringEvaluation();
+      for (UnpackedEntity entity : entities.entities()) {
         long id = entity.parts().get(0).handle();
         entity.parts().forEach(part -> evaluation.add(labels.get((int) part.handle()), id));
       }
-      Measure quality = evaluation.scores().bCubed();
+      PrecisionRecall quality = evaluation.scores().bCubed();
       out.printf(
           Locale.ROOT,
           "%s,%d,%.4f,%.4f,%.4f%n",

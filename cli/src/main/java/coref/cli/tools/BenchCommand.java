@@ -6,15 +6,15 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.NodeOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.cli.service.ClusterUpCommand;
 import coref.cluster.node.LocalCluster;
 import coref.model.mentions.BadInputException;
+import coref.tools.bench.BenchResult;
+import coref.tools.bench.BenchResultPrinter;
 import coref.tools.bench.LocalNodes;
-import coref.tools.bench.MainJob;
-import coref.tools.bench.Result;
-import coref.tools.bench.ResultText;
-import coref.tools.bench.Service;
+import coref.tools.bench.MainJobBenchmark;
+import coref.tools.bench.ServiceUnderTest;
 import coref.tools.corpus.CorpusPart;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
     })
 public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
-  @Mixin RecipeOptions corpus;
+  @Mixin CorpusSpecOptions corpus;
   @Mixin NodeOptions nodeOptions;
 
   @Option(
@@ -139,38 +139,38 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    MainJob.Plan plan = plan();
+    MainJobBenchmark.Settings plan = plan();
     Path scratch = Files.createTempDirectory(temporary, "coref-bench");
-    Result result;
+    BenchResult result;
     try (Cleanup cleanup = new Cleanup()) {
       cleanup.add(() -> MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE));
-      Service service =
+      ServiceUnderTest service =
           nodes == null
-              ? new Service(urls, ClientOptions.token(), totalCores, () -> Duration.ZERO)
+              ? new ServiceUnderTest(urls, ClientOptions.token(), totalCores, () -> Duration.ZERO)
               : startNodes(dir == null ? scratch.resolve("cluster") : dir, cleanup);
-      result = new MainJob(service, plan, scratch, this::log).run();
+      result = new MainJobBenchmark(service, plan, scratch, this::log).run();
     }
     print(result);
     return result.failures().isEmpty() ? 0 : 1;
   }
 
-  private MainJob.Plan plan() {
+  private MainJobBenchmark.Settings plan() {
     if ((nodes == null) == (urls == null) || (urls == null) != (totalCores == null)) {
       throw new BadInputException(
           "Give either --nodes to start a cluster, or --url and --total-cores for a running one.");
     }
     if (totalCores != null) {
-      Ranges.check("--total-cores", totalCores, 1, Integer.MAX_VALUE);
+      OptionChecks.check("--total-cores", totalCores, 1, Integer.MAX_VALUE);
     }
-    Ranges.check("--queries", queries, 0, 1_000_000);
-    Ranges.check("--warm-up", warmUp, 0, 3600);
-    Ranges.check("--pace", pace, 0, 100_000);
-    Ranges.check("--pace-seconds", paceSeconds, 1, 86_400);
+    OptionChecks.check("--queries", queries, 0, 1_000_000);
+    OptionChecks.check("--warm-up", warmUp, 0, 3600);
+    OptionChecks.check("--pace", pace, 0, 100_000);
+    OptionChecks.check("--pace-seconds", paceSeconds, 1, 86_400);
     if (parts > 1 && (nodes != null || pace > 0 || quality || !unverified)) {
       throw new BadInputException(
           "--parts needs --url and --no-verify, and goes with neither --pace nor --quality. bench/ladder/check verifies in slices.");
     }
-    return new MainJob.Plan(
+    return new MainJobBenchmark.Settings(
         corpus.recipe(),
         new CorpusPart(part, parts),
         queries,
@@ -181,25 +181,25 @@ public final class BenchCommand implements Callable<Integer> {
         quality);
   }
 
-  private Service startNodes(Path folder, Cleanup cleanup)
+  private ServiceUnderTest startNodes(Path folder, Cleanup cleanup)
       throws IOException, InterruptedException {
     log("starting " + nodes + " nodes in " + folder);
     LocalCluster cluster = new LocalCluster(folder);
     // A day has to pass without it, and it would run up the CPU time between days.
     nodeOptions.settings.putIfAbsent("idle-search", "off");
-    LocalCluster.Plan plan = nodeOptions.plan(nodes, port);
+    LocalCluster.Settings plan = nodeOptions.plan(nodes, port);
     cluster.plan(plan);
     cleanup.add(cluster::stop);
-    LocalCluster.Listing listing = ClusterUpCommand.up(cluster, plan);
+    LocalCluster.ClusterFile listing = ClusterUpCommand.up(cluster, plan);
     LocalNodes processes = new LocalNodes(cluster);
     if (firstCpu != null) {
       processes.pin(firstCpu);
     }
     List<URI> gateways = listing.nodes().stream().map(node -> URI.create(node.url())).toList();
-    return new Service(gateways, listing.token(), processes.cores(), processes::cpu);
+    return new ServiceUnderTest(gateways, listing.token(), processes.cores(), processes::cpu);
   }
 
-  private void print(Result result) throws IOException {
+  private void print(BenchResult result) throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       ObjectMapper mapper =
@@ -207,7 +207,7 @@ public final class BenchCommand implements Callable<Integer> {
       out.println(mapper.writerWithDefaultPrettyPrinter().writeValueAsString(result));
       out.flush();
     }
-    new ResultText(json ? spec.commandLine().getErr() : out).print(result);
+    new BenchResultPrinter(json ? spec.commandLine().getErr() : out).print(result);
   }
 
   private void log(String message) {

@@ -6,17 +6,17 @@ import java.util.Deque;
 
 /** Undoes what a command has set up, last first, when it ends or the user interrupts it. */
 final class Cleanup implements AutoCloseable {
-  interface Step {
+  interface Action {
     void run() throws IOException, InterruptedException;
   }
 
-  private final Deque<Step> steps = new ArrayDeque<>();
+  private final Deque<Action> steps = new ArrayDeque<>();
 
   Cleanup() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cleanup"));
   }
 
-  synchronized void add(Step step) {
+  synchronized void add(Action step) {
     steps.push(step);
   }
 

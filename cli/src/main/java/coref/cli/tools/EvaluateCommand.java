@@ -1,15 +1,15 @@
 package coref.cli.tools;
 
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusFolder;
+import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.AssignmentFile;
-import coref.tools.evaluation.CorpusSlice;
+import coref.tools.evaluation.ClusteringEvaluation;
 import coref.tools.evaluation.DayEvaluation;
-import coref.tools.evaluation.Evaluation;
+import coref.tools.evaluation.EvaluationSlice;
 import coref.tools.evaluation.FalseMerge;
 import coref.tools.evaluation.FileEvaluation;
-import coref.tools.evaluation.Scores;
-import coref.tools.evaluation.Scores.Measure;
+import coref.tools.evaluation.QualityScores;
+import coref.tools.evaluation.QualityScores.PrecisionRecall;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -51,8 +51,8 @@ public final class EvaluateCommand implements Runnable {
   public void run() {
     PrintWriter out = spec.commandLine().getOut();
     if (day == null) {
-      Evaluation evaluation = FileEvaluation.read(truth, predicted, subset);
-      Scores scores = evaluation.scores();
+      ClusteringEvaluation evaluation = FileEvaluation.read(truth, predicted, subset);
+      QualityScores scores = evaluation.scores();
       FalseMerge worst = evaluation.worstMerge();
       out.println(json ? json(scores, "," + json(worst)) : table(scores) + line(worst));
     } else {
@@ -61,14 +61,14 @@ public final class EvaluateCommand implements Runnable {
     out.flush();
   }
 
-  private Map<CorpusSlice, Scores> slices() {
-    Corpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
+  private Map<EvaluationSlice, QualityScores> slices() {
+    SyntheticCorpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     new AssignmentFile(predicted).forEach(evaluation::add);
     return evaluation.scores();
   }
 
-  static String describe(Map<CorpusSlice, Scores> slices, boolean json) {
+  static String describe(Map<EvaluationSlice, QualityScores> slices, boolean json) {
     StringJoiner all = json ? new StringJoiner(",", "{", "}") : new StringJoiner("\n\n");
     slices.forEach(
         (slice, scores) ->
@@ -79,7 +79,7 @@ public final class EvaluateCommand implements Runnable {
     return all.toString();
   }
 
-  private static String table(Scores scores) {
+  private static String table(QualityScores scores) {
     String row = "%9.4f %9.4f %9.4f";
     return format(
         scores,
@@ -88,7 +88,7 @@ public final class EvaluateCommand implements Runnable {
         row);
   }
 
-  private static String json(Scores scores, String more) {
+  private static String json(QualityScores scores, String more) {
     return format(
         scores,
         "{\"mentions\":%d,\"true_entities\":%d,\"predicted_entities\":%d,"
@@ -119,7 +119,7 @@ public final class EvaluateCommand implements Runnable {
         worst.misplaced());
   }
 
-  private static String format(Scores scores, String whole, String measure) {
+  private static String format(QualityScores scores, String whole, String measure) {
     return String.format(
         Locale.ROOT,
         whole,
@@ -130,7 +130,7 @@ public final class EvaluateCommand implements Runnable {
         format(scores.bCubed(), measure));
   }
 
-  private static String format(Measure measure, String layout) {
+  private static String format(PrecisionRecall measure, String layout) {
     return String.format(Locale.ROOT, layout, measure.precision(), measure.recall(), measure.f1());
   }
 }

@@ -1,10 +1,10 @@
 package coref.cli.tools;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.evaluation.SharedEvaluation;
-import coref.tools.evaluation.SharedEvaluation.Share;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.evaluation.DistributedEvaluation;
+import coref.tools.evaluation.DistributedEvaluation.PartitionSums;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 public final class EvaluateSharesCommand {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  static final class Machine {
+  static final class MachineOptions {
     @Option(names = "--part", required = true, paramLabel = "I", description = "Counted from 0.")
     int part;
 
@@ -37,32 +37,34 @@ public final class EvaluateSharesCommand {
 
   @Command(description = "Step 1, on each machine: deals its assignments into OUT/share-N.")
   void split(
-      @Mixin RecipeOptions corpus,
-      @Mixin Machine machine,
+      @Mixin CorpusSpecOptions corpus,
+      @Mixin MachineOptions machine,
       @Option(names = "--out", required = true, paramLabel = "OUT") Path out,
       @Parameters(arity = "1..*", paramLabel = "ASSIGNMENTS.tsv") List<Path> files)
       throws IOException {
-    new SharedEvaluation(new Corpus(corpus.recipe()))
+    new DistributedEvaluation(new SyntheticCorpus(corpus.recipe()))
         .split(files, new CorpusPart(machine.part, machine.parts), out);
   }
 
   @Command(description = "Step 2, for each share, with the files from all machines: prints sums.")
-  void score(@Mixin Machine machine, @Parameters(paramLabel = "SHARE") Path folder)
+  void score(@Mixin MachineOptions machine, @Parameters(paramLabel = "SHARE") Path folder)
       throws IOException {
-    Share share = SharedEvaluation.score(folder, new CorpusPart(machine.part, machine.parts));
+    PartitionSums share =
+        DistributedEvaluation.score(folder, new CorpusPart(machine.part, machine.parts));
     print(JSON.writeValueAsString(share));
   }
 
   @Command(description = "Step 3: adds the files of sums, and prints the scores as JSON.")
   void add(
-      @Mixin RecipeOptions corpus,
+      @Mixin CorpusSpecOptions corpus,
       @Parameters(arity = "1..*", paramLabel = "SUMS.json") List<Path> files)
       throws IOException {
-    List<Share> shares = new ArrayList<>();
+    List<PartitionSums> shares = new ArrayList<>();
     for (Path file : files) {
-      shares.add(JSON.readValue(file.toFile(), Share.class));
+      shares.add(JSON.readValue(file.toFile(), PartitionSums.class));
     }
-    SharedEvaluation evaluation = new SharedEvaluation(new Corpus(corpus.recipe()));
+    DistributedEvaluation evaluation =
+        new DistributedEvaluation(new SyntheticCorpus(corpus.recipe()));
     print(EvaluateCommand.describe(evaluation.add(shares), /* json= */ true));
   }
 

@@ -1,9 +1,9 @@
 package coref.cli.tools;
 
 import coref.model.mentions.BadInputException;
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
+import coref.tools.corpus.SyntheticCorpus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ public final class GenerateCommand implements Callable<Integer> {
   private static final long PROGRESS_STEP = 2_000_000;
 
   @Spec CommandSpec spec;
-  @Mixin RecipeOptions recipe;
+  @Mixin CorpusSpecOptions recipe;
 
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "The corpus folder.")
   Path out;
@@ -60,7 +60,8 @@ public final class GenerateCommand implements Callable<Integer> {
       throw new BadInputException(out + " is a file; give --out a folder");
     }
     CorpusPart chosen = part == null ? CorpusPart.WHOLE : new CorpusPart(part.index, part.count);
-    new CorpusFolder(new Corpus(recipe.recipe()), chosen, threads).write(out, this::progress);
+    new CorpusFolder(new SyntheticCorpus(recipe.recipe()), chosen, threads)
+        .write(out, this::progress);
     spec.commandLine().getErr().println("wrote " + written + " mentions to " + out);
     return 0;
   }

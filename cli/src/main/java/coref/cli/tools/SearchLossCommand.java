@@ -3,15 +3,15 @@ package coref.cli.tools;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import coref.cli.options.ClientOptions;
-import coref.cli.options.Ranges;
+import coref.cli.options.OptionChecks;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionFiles;
 import coref.server.client.CorefClient;
-import coref.tools.bench.ServiceLoss;
-import coref.tools.corpus.Corpus;
+import coref.tools.bench.ServiceSearchLoss;
+import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.AssignmentFile;
-import coref.tools.evaluation.FileLoss;
+import coref.tools.evaluation.FileSearchLoss;
 import coref.tools.evaluation.SearchLoss;
 import coref.tools.evaluation.SearchLossMeter;
 import coref.tools.evaluation.TruthSample;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
       "The truth is a file, or the options of a generated corpus. It asks a running service, unless it is given what `resolve` wrote."
     })
 public final class SearchLossCommand implements Callable<Integer> {
-  static final class Resolved {
+  static final class FileOptions {
     @Option(names = "--predicted", required = true, paramLabel = "PREDICTED.tsv")
     Path predicted;
 
@@ -58,16 +58,16 @@ public final class SearchLossCommand implements Callable<Integer> {
   Path truth;
 
   @ArgGroup(exclusive = false)
-  RecipeOptions corpus;
+  CorpusSpecOptions corpus;
 
   @ArgGroup(exclusive = false)
-  Resolved resolved;
+  FileOptions resolved;
 
   @Option(
       names = "--sample",
       paramLabel = "N",
       description = "About how many mentions to draw. Default: ${DEFAULT-VALUE}.")
-  int sample = ServiceLoss.SAMPLE;
+  int sample = ServiceSearchLoss.SAMPLE;
 
   @Option(names = "--json", description = "Prints one JSON object.")
   boolean json;
@@ -78,7 +78,7 @@ public final class SearchLossCommand implements Callable<Integer> {
       throw new BadInputException(
           "Give --truth; or, for a service that holds a generated corpus, --mentions and its other options.");
     }
-    Ranges.check("--sample", sample, 1, 10_000_000);
+    OptionChecks.check("--sample", sample, 1, 10_000_000);
     SearchLoss loss = resolved == null ? ofService() : ofFiles();
     ObjectMapper mapper =
         new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
@@ -90,15 +90,15 @@ public final class SearchLossCommand implements Callable<Integer> {
   private SearchLoss ofService() throws IOException, InterruptedException {
     CorefClient client = service.client(Duration.ofMinutes(1));
     long held = client.latest().required("mentions").asLong();
-    return ServiceLoss.measure(
+    return ServiceSearchLoss.measure(
         client,
         truth == null
-            ? TruthSample.of(new Corpus(corpus.recipe()), held, sample)
+            ? TruthSample.of(new SyntheticCorpus(corpus.recipe()), held, sample)
             : TruthSample.of(new AssignmentFile(truth), sample));
   }
 
   private SearchLoss ofFiles() throws IOException {
-    return FileLoss.measure(
+    return FileSearchLoss.measure(
         new SearchLossMeter(Model.fromBytes(Files.readAllBytes(resolved.model))),
         TruthSample.of(new AssignmentFile(truth), sample),
         new AssignmentFile(resolved.predicted)::forEach,

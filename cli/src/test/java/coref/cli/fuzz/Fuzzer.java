@@ -7,14 +7,14 @@ import java.util.List;
 
 /** What Jazzer calls. The script {@code cli/fuzz} starts it. */
 public final class Fuzzer {
-  private static Fuzzed fuzzed;
+  private static FuzzTarget fuzzed;
 
   private Fuzzer() {}
 
   /** Takes a folder that is named after what is fuzzed, and holds its corpus. */
   public static void fuzzerInitialize(String[] arguments) throws IOException {
     Path folder = Path.of(arguments[0]);
-    fuzzed = Fuzzed.ALL.get(folder.getFileName().toString());
+    fuzzed = FuzzTarget.ALL.get(folder.getFileName().toString());
     List<byte[]> seeds = fuzzed.seeds();
     for (int i = 0; i < seeds.size(); i++) {
       Files.write(folder.resolve("corpus/seed-" + i), seeds.get(i));

@@ -13,13 +13,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Replays what the fuzzer has found, and searches no further: luck has no say in the tests. */
 final class SavedCorpusTest {
   static Stream<String> names() {
-    return Fuzzed.ALL.keySet().stream().sorted();
+    return FuzzTarget.ALL.keySet().stream().sorted();
   }
 
   @ParameterizedTest
   @MethodSource("names")
   void everyInputIsUnderstoodOrRefusedWithAMessage(String name) throws IOException {
-    Fuzzed fuzzed = Fuzzed.ALL.get(name);
+    FuzzTarget fuzzed = FuzzTarget.ALL.get(name);
     for (byte[] seed : fuzzed.seeds()) {
       fuzzed.read(seed);
     }

@@ -12,7 +12,7 @@ public final class LedgerFolders {
   public static final class Factory extends FolderLedgerManager.BaseFactory {
     @Override
     protected ClientConfiguration settings() {
-      return Ledgers.settings();
+      return LedgerClient.settings();
     }
   }
 

@@ -31,8 +31,8 @@ import java.util.Optional;
 public record NodeConfig(
     String id,
     String dir,
-    Address address,
-    List<Address> seeds,
+    NodeAddress address,
+    List<NodeAddress> seeds,
     String secretFile,
     int shards,
     int cores,
@@ -104,11 +104,11 @@ public record NodeConfig(
   /** Where clients reach this node. */
   public String url() {
     return (setting("tls-cert").isPresent() ? "https://" : "http://")
-        + address.hostAndPort(Port.HTTP);
+        + address.hostAndPort(NodePort.HTTP);
   }
 
-  public Secret secret() throws IOException {
-    return Secret.read(Path.of(secretFile));
+  public ClusterSecret secret() throws IOException {
+    return ClusterSecret.read(Path.of(secretFile));
   }
 
   public Duration lostAfter() {

@@ -42,10 +42,10 @@ public final class StatusPort implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket();
   private final ExecutorService answerers = threads(2 * MAX_CONNECTIONS);
   private final Queue<Socket> open = new ArrayDeque<>();
-  private final Secret secret;
+  private final ClusterSecret secret;
   private final Supplier<?> status;
 
-  public StatusPort(InetSocketAddress address, Secret secret, Supplier<?> status)
+  public StatusPort(InetSocketAddress address, ClusterSecret secret, Supplier<?> status)
       throws IOException {
     this.secret = secret;
     this.status = status;
@@ -60,23 +60,24 @@ public final class StatusPort implements AutoCloseable {
   }
 
   /** The status of each node that answers in time. They are asked at once. */
-  public static <T> Map<Address, T> askAll(
-      Collection<Address> nodes, Port port, Secret secret, Class<T> type) {
-    Map<Address, CompletableFuture<Optional<T>>> asked = new HashMap<>();
-    for (Address node : nodes) {
+  public static <T> Map<NodeAddress, T> askAll(
+      Collection<NodeAddress> nodes, NodePort port, ClusterSecret secret, Class<T> type) {
+    Map<NodeAddress, CompletableFuture<Optional<T>>> asked = new HashMap<>();
+    for (NodeAddress node : nodes) {
       asked.put(node, askSoon(node, port, secret, type));
     }
-    Map<Address, T> answers = new HashMap<>();
+    Map<NodeAddress, T> answers = new HashMap<>();
     asked.forEach((node, answer) -> answer.join().ifPresent(status -> answers.put(node, status)));
     return answers;
   }
 
   public static <T> CompletableFuture<Optional<T>> askSoon(
-      Address node, Port port, Secret secret, Class<T> type) {
+      NodeAddress node, NodePort port, ClusterSecret secret, Class<T> type) {
     return CompletableFuture.supplyAsync(() -> ask(node, port, secret, type), ASKERS);
   }
 
-  public static <T> Optional<T> ask(Address node, Port port, Secret secret, Class<T> type) {
+  public static <T> Optional<T> ask(
+      NodeAddress node, NodePort port, ClusterSecret secret, Class<T> type) {
     try (Socket socket = new Socket()) {
       socket.setTcpNoDelay(true);
       socket.setSoTimeout(TIMEOUT_MILLIS);
@@ -90,7 +91,7 @@ public final class StatusPort implements AutoCloseable {
   }
 
   /** Whether the node's machine accepts or refuses a connection before TCP would try again. */
-  public static CompletableFuture<Boolean> knock(Address node, Port port) {
+  public static CompletableFuture<Boolean> knock(NodeAddress node, NodePort port) {
     return CompletableFuture.supplyAsync(
         () -> {
           try (Socket socket = new Socket()) {
@@ -139,14 +140,15 @@ public final class StatusPort implements AutoCloseable {
     }
   }
 
-  private static void send(Socket socket, Secret secret, String context, String text)
+  private static void send(Socket socket, ClusterSecret secret, String context, String text)
       throws IOException {
     DataOutputStream out = new DataOutputStream(socket.getOutputStream());
     out.writeUTF(text);
     out.writeUTF(secret.derive("status/" + context + text));
   }
 
-  private static String receive(Socket socket, Secret secret, String context) throws IOException {
+  private static String receive(Socket socket, ClusterSecret secret, String context)
+      throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     String text = in.readUTF();
     byte[] expected = secret.derive("status/" + context + text).getBytes(UTF_8);

@@ -1,7 +1,7 @@
 package coref.cluster.election;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +32,7 @@ public record DistributorStatus(
 
   /** Empty while nobody leads. */
   public static Optional<DistributorStatus> read(CuratorFramework curator) throws IOException {
-    return ZooKeepers.call(
+    return ZooKeeperClients.call(
         () -> {
           try {
             byte[] json = curator.getData().forPath(PATH);

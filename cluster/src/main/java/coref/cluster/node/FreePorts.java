@@ -1,7 +1,7 @@
 package coref.cluster.node;
 
-import coref.cluster.config.Address;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodePort;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,24 +24,27 @@ public final class FreePorts {
   private FreePorts() {}
 
   /** Consecutive blocks of ports for so many nodes, from the given port or from any. */
-  public static List<Address> blocks(int nodes, Optional<Integer> first, List<Address> taken)
-      throws IOException {
+  public static List<NodeAddress> blocks(
+      int nodes, Optional<Integer> first, List<NodeAddress> taken) throws IOException {
     for (int i = 0; i < TRIES; i++) {
       int from =
           first.orElse(
-              ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST) / Port.BLOCK * Port.BLOCK);
-      List<Address> blocks =
+              ThreadLocalRandom.current().nextInt(LOWEST, HIGHEST)
+                  / NodePort.BLOCK
+                  * NodePort.BLOCK);
+      List<NodeAddress> blocks =
           IntStream.range(0, nodes)
-              .mapToObj(n -> new Address(HOST, from + n * Port.BLOCK))
+              .mapToObj(n -> new NodeAddress(HOST, from + n * NodePort.BLOCK))
               .toList();
-      var busy = IntStream.range(from, from + nodes * Port.BLOCK).filter(p -> !free(p)).findFirst();
+      var busy =
+          IntStream.range(from, from + nodes * NodePort.BLOCK).filter(p -> !free(p)).findFirst();
       if (busy.isEmpty() && blocks.stream().noneMatch(taken::contains)) {
         return blocks;
       }
       if (first.isPresent()) {
         throw new BadInputException(
             "Port %d is in use, and %d nodes need %d ports from %d on. Give another --port, or none."
-                .formatted(busy.orElse(from), nodes, nodes * Port.BLOCK, from));
+                .formatted(busy.orElse(from), nodes, nodes * NodePort.BLOCK, from));
       }
     }
     throw new IOException("Found no free ports. Give --port.");

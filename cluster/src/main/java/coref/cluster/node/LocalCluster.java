@@ -3,15 +3,15 @@ package coref.cluster.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.config.Address;
+import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.config.Secret;
+import coref.cluster.config.NodePort;
 import coref.cluster.config.StatusPort;
-import coref.cluster.process.Jvm;
-import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.process.JvmOptions;
 import coref.cluster.zookeeper.NodeStatus;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.model.mentions.BadInputException;
 import java.io.File;
 import java.io.IOException;
@@ -38,7 +38,7 @@ public final class LocalCluster {
    *
    * @param port the first node's; empty for any that are free
    */
-  public record Plan(
+  public record Settings(
       int nodes,
       Optional<Integer> port,
       int shards,
@@ -48,10 +48,10 @@ public final class LocalCluster {
       Map<String, String> settings) {}
 
   /** The contents of {@code cluster.json}. */
-  public record Listing(String token, List<Entry> nodes) {}
+  public record ClusterFile(String token, List<NodeEntry> nodes) {}
 
   /** One node of the listing. */
-  public record Entry(String id, long pid, String url, String data, List<String> command) {}
+  public record NodeEntry(String id, long pid, String url, String data, List<String> command) {}
 
   private final Path dir;
   private final Map<String, Process> started = new HashMap<>();
@@ -70,7 +70,7 @@ public final class LocalCluster {
   }
 
   /** Writes the settings of the nodes that are not there yet. */
-  public void plan(Plan plan) throws IOException {
+  public void plan(Settings plan) throws IOException {
     List<NodeConfig> old = nodes();
     if (plan.nodes() < NodeConfig.COPIES) {
       throw new BadInputException(
@@ -83,12 +83,12 @@ public final class LocalCluster {
               .formatted(plan.nodes(), dir, old.size()));
     }
     Path secret = dir.resolve("secret");
-    Secret.readOrCreate(secret);
+    ClusterSecret.readOrCreate(secret);
     Optional<Integer> first = old.isEmpty() ? plan.port() : Optional.empty();
-    List<Address> taken = old.stream().map(NodeConfig::address).toList();
-    List<Address> added = FreePorts.blocks(plan.nodes() - old.size(), first, taken);
-    List<Address> seeds =
-        old.isEmpty() ? added.stream().limit(Ensemble.VOTERS).toList() : old.get(0).seeds();
+    List<NodeAddress> taken = old.stream().map(NodeConfig::address).toList();
+    List<NodeAddress> added = FreePorts.blocks(plan.nodes() - old.size(), first, taken);
+    List<NodeAddress> seeds =
+        old.isEmpty() ? added.stream().limit(VoterEnsemble.VOTERS).toList() : old.get(0).seeds();
     // The first is written last, so that an interrupted plan counts as none.
     for (int i = plan.nodes() - 1; i >= old.size(); i--) {
       new NodeConfig(
@@ -111,16 +111,17 @@ public final class LocalCluster {
    *
    * @param main the main class and its first arguments. The file of a node's settings is the last
    */
-  public Listing start(List<String> main) throws IOException {
+  public ClusterFile start(List<String> main) throws IOException {
     Path listingFile = dir.resolve("cluster.json");
 
-    List<Entry> entries = new ArrayList<>();
+    List<NodeEntry> entries = new ArrayList<>();
     for (NodeConfig node : nodes()) {
       Optional<ProcessHandle> running = supervisor(node);
       long pid = running.isPresent() ? running.get().pid() : start(node, main).pid();
-      entries.add(new Entry(node.id(), pid, node.url(), node.dir(), command(node, main)));
+      entries.add(new NodeEntry(node.id(), pid, node.url(), node.dir(), command(node, main)));
     }
-    Listing listing = new Listing(Secret.read(dir.resolve("secret")).adminToken(), entries);
+    ClusterFile listing =
+        new ClusterFile(ClusterSecret.read(dir.resolve("secret")).adminToken(), entries);
     DurableFiles.replace(
         listingFile,
         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(listing));
@@ -139,10 +140,11 @@ public final class LocalCluster {
   }
 
   private List<String> command(NodeConfig node, List<String> main) {
-    List<String> command = new ArrayList<>(List.of(Jvm.java()));
-    command.addAll(List.of("-Xms8m", "-Xmx64m", "-XX:+UseSerialGC", Jvm.QUICK_COMPILER_ONLY));
+    List<String> command = new ArrayList<>(List.of(JvmOptions.java()));
+    command.addAll(
+        List.of("-Xms8m", "-Xmx64m", "-XX:+UseSerialGC", JvmOptions.QUICK_COMPILER_ONLY));
     command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
-    command.addAll(List.of("-D" + Jvm.ECHO_LEVEL + "=fatal", "-cp", Jvm.classPath()));
+    command.addAll(List.of("-D" + JvmOptions.ECHO_LEVEL + "=fatal", "-cp", JvmOptions.classPath()));
     command.addAll(main);
     command.add(configFile(node.id()).toString());
     return command;
@@ -175,7 +177,7 @@ public final class LocalCluster {
   }
 
   public Optional<NodeStatus> status(NodeConfig node) throws IOException {
-    return StatusPort.ask(node.address(), Port.SUPERVISOR, node.secret(), NodeStatus.class);
+    return StatusPort.ask(node.address(), NodePort.SUPERVISOR, node.secret(), NodeStatus.class);
   }
 
   /** Stops every process of the nodes, also those that are paused or were started by hand. */
@@ -212,15 +214,15 @@ public final class LocalCluster {
     return ProcessHandle.allProcesses()
         .filter(
             it ->
-                Jvm.runsWith(it, config)
-                    || Jvm.runsWith(it, node.dir())
-                    || Jvm.isExecutorOf(it, node))
+                JvmOptions.runsWith(it, config)
+                    || JvmOptions.runsWith(it, node.dir())
+                    || JvmOptions.isExecutorOf(it, node))
         .toList();
   }
 
   private Optional<ProcessHandle> supervisor(NodeConfig node) {
     String config = configFile(node.id()).toString();
-    return ProcessHandle.allProcesses().filter(it -> Jvm.runsWith(it, config)).findAny();
+    return ProcessHandle.allProcesses().filter(it -> JvmOptions.runsWith(it, config)).findAny();
   }
 
   /** A process that has ended, but that its parent has not reaped, has no command. */

@@ -6,7 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.List;
 
-/** Runs a {@link Child}'s main class, until the supervisor is gone. */
+/** Runs a {@link ChildSpec}'s main class, until the supervisor is gone. */
 public final class ChildMain {
   private ChildMain() {}
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.Members;
+import coref.cluster.zookeeper.ClusterMembers;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +16,7 @@ import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one {@link Child} running for as long as it is wanted. */
+/** Keeps one {@link ChildSpec} running for as long as it is wanted. */
 public final class ChildProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
 
@@ -26,12 +26,12 @@ public final class ChildProcess {
   private static final long GRACE_SECONDS = 3;
 
   private final NodeConfig node;
-  private final Child child;
+  private final ChildSpec child;
   private final Path pidFile;
   private long startedNanos = System.nanoTime() - START_EVERY_NANOS;
   private volatile Process process;
 
-  public ChildProcess(NodeConfig node, Child child) {
+  public ChildProcess(NodeConfig node, ChildSpec child) {
     this.node = node;
     this.child = child;
     this.pidFile = node.path("pids").resolve(child.name() + ".pid");
@@ -48,7 +48,7 @@ public final class ChildProcess {
   }
 
   /** Starts or stops the child, if need be. */
-  public void tend(Members members) throws InterruptedException {
+  public void tend(ClusterMembers members) throws InterruptedException {
     if (process != null && !process.isAlive()) {
       LOG.warn("The {} exited with code {}", name(), process.exitValue());
       awaitEnd();
@@ -79,18 +79,18 @@ public final class ChildProcess {
 
   private void start() {
     startedNanos = System.nanoTime();
-    List<String> command = new ArrayList<>(List.of(Jvm.java(), "-Dcoref.role=" + name()));
-    command.addAll(Jvm.options(node, name()));
+    List<String> command = new ArrayList<>(List.of(JvmOptions.java(), "-Dcoref.role=" + name()));
+    command.addAll(JvmOptions.options(node, name()));
     command.add("-Xms16m");
     command.add("-Xmx" + child.heapMb() + "m");
     command.addAll(child.jvmOptions());
-    command.addAll(Jvm.optionsOfOperator(node, name()));
+    command.addAll(JvmOptions.optionsOfOperator(node, name()));
     command.addAll(List.of(ChildMain.class.getName(), child.main().getName(), node.dir()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(Path.of(node.dir()).toFile())
             .redirectErrorStream(true);
-    builder.environment().put("CLASSPATH", Jvm.classPath());
+    builder.environment().put("CLASSPATH", JvmOptions.classPath());
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     builder.environment().putAll(child.environment());
     try {
@@ -109,8 +109,8 @@ public final class ChildProcess {
   /** A child that died left the native libraries that it had unpacked. */
   private void clearScratch() {
     try {
-      DurableFiles.deleteTree(Jvm.scratch(node, name()));
-      Files.createDirectories(Jvm.scratch(node, name()));
+      DurableFiles.deleteTree(JvmOptions.scratch(node, name()));
+      Files.createDirectories(JvmOptions.scratch(node, name()));
     } catch (IOException e) {
       LOG.warn("Could not clear the scratch folder of the {}: {}", name(), e.toString());
     }
@@ -137,7 +137,7 @@ public final class ChildProcess {
   private void killLeftover() {
     try {
       ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
-          .filter(left -> Jvm.runsWith(left, node.dir()))
+          .filter(left -> JvmOptions.runsWith(left, node.dir()))
           .ifPresent(ProcessHandle::destroyForcibly);
     } catch (IOException | NumberFormatException e) {
       LOG.debug("No {} was left", name(), e);

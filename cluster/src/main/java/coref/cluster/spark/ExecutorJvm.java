@@ -2,8 +2,8 @@ package coref.cluster.spark;
 
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.process.Jvm;
+import coref.cluster.config.NodePort;
+import coref.cluster.process.JvmOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -53,17 +53,17 @@ final class ExecutorJvm {
 
   static void writeArgumentFile(NodeConfig node) throws IOException {
     int heapMb = heapMb(node);
-    List<String> options = new ArrayList<>(Jvm.options(node, NAME));
+    List<String> options = new ArrayList<>(JvmOptions.options(node, NAME));
     options.add("-Xmx" + heapMb + "m");
     // A heap that starts small is collected in full, again and again, on its way up.
     options.add("-Xms" + heapMb * 2 / 5 + "m");
     options.add("-Xmn" + heapMb / 5 + "m");
-    options.addAll(Jvm.SHRINK_HEAP_AT_ONCE);
+    options.addAll(JvmOptions.SHRINK_HEAP_AT_ONCE);
     // Less inlining halves the compiler's work, which shares the core, and the code is no slower.
     options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-    options.add("-Dspark.blockManager.port=" + SparkSettings.port(node, Port.EXECUTOR_BLOCKS));
-    options.addAll(Jvm.optionsOfOperator(node, NAME));
-    Files.createDirectories(Jvm.scratch(node, NAME));
+    options.add("-Dspark.blockManager.port=" + SparkSettings.port(node, NodePort.EXECUTOR_BLOCKS));
+    options.addAll(JvmOptions.optionsOfOperator(node, NAME));
+    Files.createDirectories(JvmOptions.scratch(node, NAME));
     Files.write(
         node.path("spark").resolve(ARGUMENT_FILE),
         options.stream()
@@ -81,9 +81,9 @@ final class ExecutorJvm {
         node.path("pids").resolve(NAME + ".pid"), ProcessHandle.current().pid() + "\n");
     // The file system's clock is coarser than the JVM's.
     long started = ManagementFactory.getRuntimeMXBean().getStartTime() - 1_000;
-    deleteOlder(Jvm.scratch(node, NAME), 1, started);
+    deleteOlder(JvmOptions.scratch(node, NAME), 1, started);
     deleteOlder(localFolder(node), 3, started);
-    Path work = Jvm.executorsFolder(node);
+    Path work = JvmOptions.executorsFolder(node);
     deleteOlder(work, 2, started - 60_000);
   }
 

@@ -18,9 +18,9 @@ import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
 
 /** Which node has which executor, as Spark's events and the {@link NodePlugin} report it. */
 final class ExecutorRegistry extends SparkListener {
-  record Executor(String id, String host, String node) {}
+  record RegisteredExecutor(String id, String host, String node) {}
 
-  private final Map<String, Executor> byNode = new TreeMap<>();
+  private final Map<String, RegisteredExecutor> byNode = new TreeMap<>();
   private final Map<String, String> nodeById = new HashMap<>();
   private final Map<String, String> liveHostById = new HashMap<>();
   private final Set<String> excluded = new HashSet<>();
@@ -54,7 +54,8 @@ final class ExecutorRegistry extends SparkListener {
 
   private void addIfComplete(String id) {
     if (nodeById.containsKey(id) && liveHostById.containsKey(id)) {
-      byNode.put(nodeById.get(id), new Executor(id, liveHostById.get(id), nodeById.get(id)));
+      byNode.put(
+          nodeById.get(id), new RegisteredExecutor(id, liveHostById.get(id), nodeById.get(id)));
       addedNanos = nanoTime.getAsLong();
       changedNanos = addedNanos;
     }
@@ -108,7 +109,7 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   /** The node's executor, if it has one that Spark gives tasks to. */
-  synchronized Optional<Executor> usableOn(String node) {
+  synchronized Optional<RegisteredExecutor> usableOn(String node) {
     return Optional.ofNullable(byNode.get(node)).filter(it -> !excluded.contains(it.id));
   }
 

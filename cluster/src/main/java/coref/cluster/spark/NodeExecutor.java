@@ -2,13 +2,13 @@ package coref.cluster.spark;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.process.Niceness;
+import coref.cluster.process.ThreadPriority;
 import coref.inference.dataflow.Packet;
 import coref.spark.ShardRunner;
 import coref.store.DiskReserve;
 import coref.store.worker.ShardTask;
-import coref.store.worker.Site;
-import coref.store.worker.Writes;
+import coref.store.worker.StageWrites;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,13 +20,13 @@ final class NodeExecutor {
   private static volatile NodeExecutor instance;
 
   private final NodeConfig node;
-  private final Site site;
+  private final TaskEnvironment site;
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stall-guard").build());
   private volatile long firstAttempt;
 
-  private NodeExecutor(NodeConfig node, Site site) {
+  private NodeExecutor(NodeConfig node, TaskEnvironment site) {
     this.node = node;
     this.site = site;
     timer.setRemoveOnCancelPolicy(true);
@@ -34,7 +34,7 @@ final class NodeExecutor {
     timer.prestartCoreThread();
   }
 
-  static void install(NodeConfig node, Site site) {
+  static void install(NodeConfig node, TaskEnvironment site) {
     instance = new NodeExecutor(node, site);
   }
 
@@ -54,12 +54,12 @@ final class NodeExecutor {
     if (firstAttempt == 0) {
       firstAttempt = attempt;
     } else if (attempt > firstAttempt) {
-      Niceness.EXECUTOR.assume();
+      ThreadPriority.EXECUTOR.assume();
     }
-    Future<?> guard = StallGuard.watchThisThread(timer);
+    Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       ShardTask.Result result =
-          task.run(site, earlier.stream().map(Writes::new).toList(), received);
+          task.run(site, earlier.stream().map(StageWrites::new).toList(), received);
       byte[] writes = result.writes().bytes();
       long mail = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
       // Spark is about to write them, and would fill the disk to its last byte.

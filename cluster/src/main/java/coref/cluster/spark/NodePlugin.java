@@ -1,13 +1,13 @@
 package coref.cluster.spark;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.placement.Destinations;
-import coref.cluster.placement.Placements;
+import coref.cluster.placement.PlacementCache;
+import coref.cluster.placement.PreferredBookies;
 import coref.cluster.storage.ClusterStorage;
-import coref.cluster.zookeeper.Membership;
-import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.lsm.SegmentFolder;
-import coref.store.worker.Site;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.lsm.SegmentCache;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ public class NodePlugin implements SparkPlugin {
   /** Spark makes the plug-in by its name, so this is the only way to reach it. */
   private static volatile ExecutorRegistry registry;
 
-  private record Ready(String executor, String node) implements Serializable {}
+  private record ExecutorReady(String executor, String node) implements Serializable {}
 
   /** Call it before the driver starts. */
   static void reportTo(ExecutorRegistry executors) {
@@ -44,7 +44,7 @@ public class NodePlugin implements SparkPlugin {
 
       @Override
       public Object receive(Object message) {
-        Ready ready = (Ready) message;
+        ExecutorReady ready = (ExecutorReady) message;
         executors.onExecutorReady(ready.executor, ready.node);
         return null;
       }
@@ -64,7 +64,7 @@ public class NodePlugin implements SparkPlugin {
             ExecutorJvm.takeOver(node);
           }
           NodeExecutor.install(node, openSite(node));
-          context.send(new Ready(context.executorID(), node.id()));
+          context.send(new ExecutorReady(context.executorID(), node.id()));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
@@ -73,15 +73,15 @@ public class NodePlugin implements SparkPlugin {
   }
 
   /** Tests have it use local files. */
-  protected Site openSite(NodeConfig node) throws IOException {
-    CuratorFramework curator = ZooKeepers.connect(node);
-    ZooKeepers.call(
+  protected TaskEnvironment openSite(NodeConfig node) throws IOException {
+    CuratorFramework curator = ZooKeeperClients.connect(node);
+    ZooKeeperClients.call(
         () -> {
           curator.blockUntilConnected();
           return curator;
         });
     ClusterStorage storage = ClusterStorage.open(node, curator);
-    storage.prefer(new Destinations(new Placements(curator), new Membership(curator)));
-    return new Site(storage, new SegmentFolder(node.segments(), storage.blobs()));
+    storage.prefer(new PreferredBookies(new PlacementCache(curator), new MembershipCache(curator)));
+    return new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
   }
 }

@@ -1,8 +1,8 @@
 package coref.cluster.spark;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.process.Child;
-import coref.cluster.process.Jvm;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.JvmOptions;
 import java.util.List;
 import java.util.Map;
 
@@ -10,12 +10,12 @@ import java.util.Map;
 public final class SparkDaemons {
   private static final int MASTER_HEAP_MB = 256;
   private static final int WORKER_HEAP_MB = 128;
-  private static final List<String> OPTIONS = List.of(Jvm.QUICK_COMPILER_ONLY, "-Xmn8m");
+  private static final List<String> OPTIONS = List.of(JvmOptions.QUICK_COMPILER_ONLY, "-Xmn8m");
 
   private SparkDaemons() {}
 
   /** A worker, and on three of the voters' nodes a master. None if the operator has a Spark. */
-  public static List<Child> of(NodeConfig node) {
+  public static List<ChildSpec> of(NodeConfig node) {
     SparkSettings.check(node);
     if (SparkSettings.externalMaster(node).isPresent()) {
       return List.of();
@@ -32,7 +32,7 @@ public final class SparkDaemons {
             "SPARK_SCALA_VERSION",
             "2.13",
             "SPARK_DIST_CLASSPATH",
-            Jvm.classPath(),
+            JvmOptions.classPath(),
             "SPARK_LOCAL_DIRS",
             ExecutorJvm.localFolder(node).toString(),
             "JAVA_HOME",
@@ -40,14 +40,19 @@ public final class SparkDaemons {
             ExecutorJvm.NODE_VARIABLE,
             node.dir());
     return List.of(
-        new Child(
+        new ChildSpec(
             "master",
-            MasterMain.class,
+            SparkMasterMain.class,
             MASTER_HEAP_MB * node.slack(),
             OPTIONS,
             Map.of("SPARK_LOCAL_IP", host, "SPARK_LOCAL_HOSTNAME", host),
-            members -> Masters.among(members.voters()).contains(node.address())),
-        new Child(
-            "worker", WorkerMain.class, WORKER_HEAP_MB, OPTIONS, workerEnvironment, all -> true));
+            members -> SparkMasters.among(members.voters()).contains(node.address())),
+        new ChildSpec(
+            "worker",
+            SparkWorkerMain.class,
+            WORKER_HEAP_MB,
+            OPTIONS,
+            workerEnvironment,
+            all -> true));
   }
 }

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.placement.Placement;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.placement.ShardPlacement;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.spark.CompletedStage;
 import coref.spark.SparkWorkers;
 import coref.spark.StageFailedException;
@@ -52,10 +52,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
   private final ExecutorRegistry executors = new ExecutorRegistry(System::nanoTime);
-  private final SlowNodes slowNodes = new SlowNodes(System::nanoTime);
+  private final StragglerDetector slowNodes = new StragglerDetector(System::nanoTime);
   private final Thread starter = new Thread(this::start, "spark-start");
   private long attempts;
-  private volatile Supplier<Placement> placement = () -> Placement.NONE;
+  private volatile Supplier<ShardPlacement> placement = () -> ShardPlacement.NONE;
   private volatile JavaSparkContext spark;
   private volatile String startProblem;
   private volatile String stage;
@@ -92,7 +92,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private String awaitMaster() throws InterruptedException {
     while (true) {
       try {
-        Masters.Active master = Masters.of(node).active();
+        SparkMasters.ActiveMaster master = SparkMasters.of(node).active();
         if (SparkSettings.externalMaster(node).isPresent()) {
           checkVersion(master);
         }
@@ -110,7 +110,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   /** Spark's processes exchange serialized objects, which change from one release to the next. */
-  private static void checkVersion(Masters.Active master) throws IOException {
+  private static void checkVersion(SparkMasters.ActiveMaster master) throws IOException {
     String ours = org.apache.spark.package$.MODULE$.SPARK_VERSION();
     String release = ours.substring(0, ours.lastIndexOf('.') + 1);
     String theirs = master.version().orElse(ours);
@@ -127,7 +127,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */
-  public void follow(Supplier<Placement> placement) {
+  public void follow(Supplier<ShardPlacement> placement) {
     this.placement = placement;
   }
 
@@ -142,8 +142,8 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       throw new InterruptedIOException("Stopped while waiting for executors");
     }
     stageFailed = false;
-    Locality locality = new Locality(executors, placement.get(), slowNodes.nodes());
-    return new Attempt(
+    TaskLocality locality = new TaskLocality(executors, placement.get(), slowNodes.nodes());
+    return new SparkEpochWorkers(
         new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts).toJavaRDD(), locality::of),
         locality);
   }
@@ -152,7 +152,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private boolean shouldWaitForExecutors() {
     List<String> present = executors.nodes();
     List<List<String>> keepers =
-        placement.get().copies().stream().map(Placement.Copies::keepers).toList();
+        placement.get().copies().stream().map(ShardPlacement.Replicas::keepers).toList();
     if (present.isEmpty()) {
       return true;
     }
@@ -164,11 +164,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   /** One attempt at an epoch. */
-  private final class Attempt implements EpochWorkers {
+  private final class SparkEpochWorkers implements EpochWorkers {
     private final SparkWorkers workers;
-    private final Locality locality;
+    private final TaskLocality locality;
 
-    Attempt(SparkWorkers workers, Locality locality) {
+    SparkEpochWorkers(SparkWorkers workers, TaskLocality locality) {
       this.locality = locality;
       this.workers = workers;
     }
@@ -179,11 +179,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     }
 
     @Override
-    public Tally run(Stage next) {
+    public Counters run(Stage next) {
       stage = next.name();
       try {
         Set<String> runners = locality.runners();
-        Tally tally = workers.run(next);
+        Counters tally = workers.run(next);
         undeliveredStages.set(0);
         slowNodes.observe(
             runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
@@ -275,7 +275,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private boolean hasUnremovedExecutor() {
     long millis =
         conf.getTimeAsMs("spark.storage.blockManagerHeartbeatTimeoutMs")
-            + ZooKeepers.sessionMillis(node)
+            + ZooKeeperClients.sessionMillis(node)
             + 2 * conf.getTimeAsMs("spark.deploy.recoveryTimeout");
     return executors.longestSilence().toMillis() > millis;
   }

@@ -1,8 +1,8 @@
 package coref.cluster.spark;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.process.Jvm;
+import coref.cluster.config.NodePort;
+import coref.cluster.process.JvmOptions;
 import coref.model.mentions.BadInputException;
 import coref.spark.SparkWorkers;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class SparkSettings {
   /** For a master or a worker. */
   static Map<String, String> forDaemon(NodeConfig node) throws IOException {
     Map<String, String> settings = defaults(node);
-    settings.putAll(PageFilter.settings(node));
+    settings.putAll(SparkUiAuthFilter.settings(node));
     return withOverrides(settings, node);
   }
 
@@ -68,11 +68,11 @@ final class SparkSettings {
     // Tells this cluster's applications from others on the same master.
     settings.put("spark.app.name", "coref-" + node.secret().derive("spark/name").substring(0, 8));
     settings.put("spark.driver.host", node.address().host());
-    settings.put("spark.driver.port", port(node, Port.SPARK_DRIVER));
-    settings.put("spark.driver.blockManager.port", port(node, Port.DRIVER_BLOCKS));
-    settings.put("spark.ui.port", port(node, Port.DRIVER_PAGES));
-    if (PageFilter.isOpenToOperators(node)) {
-      settings.putAll(PageFilter.settings(node));
+    settings.put("spark.driver.port", port(node, NodePort.SPARK_DRIVER));
+    settings.put("spark.driver.blockManager.port", port(node, NodePort.DRIVER_BLOCKS));
+    settings.put("spark.ui.port", port(node, NodePort.DRIVER_PAGES));
+    if (SparkUiAuthFilter.isOpenToOperators(node)) {
+      settings.putAll(SparkUiAuthFilter.settings(node));
     }
     settings.put("spark.plugins", NodePlugin.class.getName());
     settings.put(NODE_FOLDER, node.dir());
@@ -80,7 +80,8 @@ final class SparkSettings {
         SparkWorkers.WRITE_CACHE_PER_CORE, ExecutorJvm.heapMb(node) / 8 / node.cores() + "m");
     if (externalMaster(node).isPresent()) {
       settings.put("spark.executor.memory", ExecutorJvm.heapMb(node) + "m");
-      settings.put("spark.executor.extraClassPath", Jvm.classPathWithout(ExecutorJvm::isSparks));
+      settings.put(
+          "spark.executor.extraClassPath", JvmOptions.classPathWithout(ExecutorJvm::isSparks));
       settings.put("spark.executor.extraJavaOptions", ExecutorJvm.OPTIONS_ON_EXTERNAL_WORKER);
     } else {
       settings.put("spark.executor.memory", ExecutorJvm.MIN_HEAP_MB + "m");
@@ -120,7 +121,7 @@ final class SparkSettings {
     return settings;
   }
 
-  static String port(NodeConfig node, Port port) {
+  static String port(NodeConfig node, NodePort port) {
     return String.valueOf(node.address().port(port));
   }
 }

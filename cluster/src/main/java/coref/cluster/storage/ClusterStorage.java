@@ -1,15 +1,15 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.LedgerCensus;
-import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.bookkeeper.UnreadableLedgers;
-import coref.cluster.config.Address;
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.UnreadableLedgerDetector;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Secret;
-import coref.cluster.zookeeper.Ensemble;
 import coref.cluster.zookeeper.TreeDigests;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
-import coref.store.Blobs;
+import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -28,24 +28,24 @@ import org.apache.curator.framework.CuratorFramework;
 public final class ClusterStorage implements Storage {
   private final NodeConfig node;
   private final CuratorFramework curator;
-  private final LazyLedgers ledgers;
-  private final LatestEpoch latest;
-  private final LedgerLog log;
-  private final Shortfall shortfall = new Shortfall();
+  private final LazyLedgerClient ledgers;
+  private final EpochPointerReader latest;
+  private final LedgerIngestLog log;
+  private final UnderReplicatedCount shortfall = new UnderReplicatedCount();
   private final Optional<String> leaderZnode;
-  private UnreadableLedgers unreadable;
+  private UnreadableLedgerDetector unreadable;
 
   private ClusterStorage(
       NodeConfig node,
       CuratorFramework curator,
-      LazyLedgers ledgers,
-      LatestEpoch latest,
+      LazyLedgerClient ledgers,
+      EpochPointerReader latest,
       Optional<String> leaderZnode) {
     this.node = node;
     this.curator = curator;
     this.ledgers = ledgers;
     this.latest = latest;
-    this.log = new LedgerLog(ledgers);
+    this.log = new LedgerIngestLog(ledgers);
     this.leaderZnode = leaderZnode;
   }
 
@@ -55,7 +55,7 @@ public final class ClusterStorage implements Storage {
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
     return new ClusterStorage(
-        node, curator, new LazyLedgers(node), new LatestEpoch(node), Optional.empty());
+        node, curator, new LazyLedgerClient(node), new EpochPointerReader(node), Optional.empty());
   }
 
   /**
@@ -67,7 +67,7 @@ public final class ClusterStorage implements Storage {
   }
 
   /** Has each shard's segments stored on these nodes, where it can. */
-  public void prefer(IntFunction<List<Address>> serversOfShard) {
+  public void prefer(IntFunction<List<NodeAddress>> serversOfShard) {
     ledgers.onceConnected(connected -> connected.prefer(serversOfShard));
   }
 
@@ -77,40 +77,40 @@ public final class ClusterStorage implements Storage {
   }
 
   @Override
-  public Blobs blobs() {
-    return new LedgerBlobs(node, ledgers);
+  public BlobStore blobs() {
+    return new LedgerBlobStore(node, ledgers);
   }
 
   @Override
   public EpochPointer pointer() {
-    return new ZooKeeperPointer(curator, latest, leaderZnode);
+    return new ZooKeeperEpochPointer(curator, latest, leaderZnode);
   }
 
   @Override
   public boolean suspectsDamage() throws IOException {
-    return new UnreadableLedgers(ledgers.get()).anyReported();
+    return new UnreadableLedgerDetector(ledgers.get()).anyReported();
   }
 
   @Override
-  public List<Unreadable> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
+  public List<UnreadableData> findUnreadable(Set<Long> blobs, Cut published, Cut cut)
       throws IOException {
     if (unreadable == null) {
-      unreadable = new UnreadableLedgers(ledgers.get());
+      unreadable = new UnreadableLedgerDetector(ledgers.get());
     }
     return unreadable.find(blobs, published, cut);
   }
 
   /** May read every ledger's metadata, and asks every voter: not for a hot path. */
   public StorageHealth health() throws IOException {
-    LedgerCensus census = new LedgerCensus(ledgers.get());
-    Ensemble ensemble = Ensemble.known(node);
-    Secret secret = node.secret();
+    LedgerInventory census = new LedgerInventory(ledgers.get());
+    VoterEnsemble ensemble = VoterEnsemble.known(node);
+    ClusterSecret secret = node.secret();
     // At the same time, since a silent node keeps each of the two waiting.
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, secret));
     var up = census.answering();
-    Map<Address, VoterStatus> voters = asked.join();
-    var trees = TreeDigests.of(voters).map(StorageHealth.Trees::of);
-    Optional<Map.Entry<Address, VoterStatus>> leader =
+    Map<NodeAddress, VoterStatus> voters = asked.join();
+    var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
+    Optional<Map.Entry<NodeAddress, VoterStatus>> leader =
         voters.entrySet().stream()
             .filter(voter -> voter.getValue().leads())
             .max(Comparator.comparing(voter -> voter.getValue().history()));
@@ -120,16 +120,16 @@ public final class ClusterStorage implements Storage {
     leader.ifPresent(it -> voters.keySet().retainAll(it.getValue().ensemble().voters()));
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
-        voters.keySet().stream().map(Address::toString).sorted().toList(),
+        voters.keySet().stream().map(NodeAddress::toString).sorted().toList(),
         trees.orElse(null),
-        Ledgers.await(census.writable()).stream()
+        LedgerClient.await(census.writable()).stream()
             .filter(up::contains)
-            .map(LedgerCensus::nodeOf)
-            .map(Address::toString)
+            .map(LedgerInventory::nodeOf)
+            .map(NodeAddress::toString)
             .sorted()
             .toList(),
         shortfall.count(census, up) + lostOnRunningNodes(),
-        census.refilling(up).stream().map(Address::toString).sorted().toList());
+        census.refilling(up).stream().map(NodeAddress::toString).sorted().toList());
   }
 
   private long lostOnRunningNodes() throws IOException {
@@ -138,9 +138,10 @@ public final class ClusterStorage implements Storage {
 
   /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */
   public Optional<String> outage() throws IOException {
-    Ensemble ensemble = Ensemble.known(node);
-    Map<Address, VoterStatus> heard = VoterStatus.askAll(ensemble, node.secret());
-    List<Address> silent = ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
+    VoterEnsemble ensemble = VoterEnsemble.known(node);
+    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, node.secret());
+    List<NodeAddress> silent =
+        ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
     if (silent.isEmpty() || heard.values().stream().anyMatch(VoterStatus::serving)) {
       return Optional.empty();
     }

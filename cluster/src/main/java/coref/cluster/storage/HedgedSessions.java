@@ -2,9 +2,9 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,10 +40,11 @@ class HedgedSessions implements AutoCloseable {
 
   /** Waits a little for a connection, so that the first request need not fail. */
   HedgedSessions(NodeConfig node) throws IOException {
-    int millis = ZooKeepers.shortSessionMillis(node);
-    sessions.add(ZooKeepers.connect(node, millis, at -> at % 2 == 0));
-    sessions.add(ZooKeepers.connect(node, millis, at -> at % 2 == 1));
-    ZooKeepers.call(() -> sessions.get(0).blockUntilConnected(FIRST_CONNECT_MILLIS, MILLISECONDS));
+    int millis = ZooKeeperClients.shortSessionMillis(node);
+    sessions.add(ZooKeeperClients.connect(node, millis, at -> at % 2 == 0));
+    sessions.add(ZooKeeperClients.connect(node, millis, at -> at % 2 == 1));
+    ZooKeeperClients.call(
+        () -> sessions.get(0).blockUntilConnected(FIRST_CONNECT_MILLIS, MILLISECONDS));
   }
 
   /** The first success of a request that is safe to repeat. A short election only delays it. */
@@ -75,10 +76,10 @@ class HedgedSessions implements AutoCloseable {
     AtomicInteger failures = new AtomicInteger();
     int first = preferred;
     try {
-      return Ledgers.await(send(first, request, result, failures), HEDGE_AFTER);
+      return LedgerClient.await(send(first, request, result, failures), HEDGE_AFTER);
     } catch (IOException lateOrFailed) {
       var unused = send(1 - first, request, result, failures);
-      return Ledgers.await(result, Duration.ofNanos(deadline - System.nanoTime()));
+      return LedgerClient.await(result, Duration.ofNanos(deadline - System.nanoTime()));
     }
   }
 
@@ -91,7 +92,7 @@ class HedgedSessions implements AutoCloseable {
     var client = sessions.get(session).getZookeeperClient();
     CompletableFuture<T> reply =
         client.isConnected()
-            ? request.apply(ZooKeepers.call(client::getZooKeeper))
+            ? request.apply(ZooKeeperClients.call(client::getZooKeeper))
             : CompletableFuture.failedFuture(KeeperException.create(Code.CONNECTIONLOSS));
     return reply.whenComplete(
         (value, failure) -> {

@@ -2,15 +2,15 @@ package coref.cluster.storage;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.bookkeeper.LedgerCensus;
-import coref.cluster.bookkeeper.Ledgers;
-import coref.cluster.bookkeeper.Streams.Stream;
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.StreamPositions.StreamState;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
-import coref.store.log.Batch;
 import coref.store.log.Cut;
-import coref.store.log.Cut.Position;
+import coref.store.log.Cut.StreamPosition;
 import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.log.NamePartitioner;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,19 +51,19 @@ final class LedgerAppender implements IngestLog.Appender {
   private static final long IDLE_SECONDS = 10;
 
   /** One batch, or one for each partition. */
-  private record Append(List<Batch> batches, CompletableFuture<Void> done) {
+  private record PendingAppend(List<LogEntry> batches, CompletableFuture<Void> done) {
     int bytes() {
       return batches.stream().mapToInt(batch -> batch.bytes().length).sum();
     }
 
     /** Each is returned once for as many consecutive entries as there are batches. */
-    Batch batchFor(long stream, long entry) {
+    LogEntry batchFor(long stream, long entry) {
       return batches.get(batches.size() == 1 ? 0 : NamePartitioner.partitionOf(stream, entry));
     }
   }
 
-  private final LazyLedgers ledgers;
-  private final BlockingQueue<Append> waiting = new LinkedBlockingQueue<>();
+  private final LazyLedgerClient ledgers;
+  private final BlockingQueue<PendingAppend> waiting = new LinkedBlockingQueue<>();
 
   /** How many mentions were acknowledged in each stream that no published cut was seen to cover. */
   private final Map<Long, Long> acknowledged = new ConcurrentHashMap<>();
@@ -72,21 +72,21 @@ final class LedgerAppender implements IngestLog.Appender {
   private volatile boolean closed;
   private int groupBytes = MAX_GROUP_BYTES;
   private WriteAdvHandle ledger;
-  private Stream stream;
+  private StreamState stream;
 
-  LedgerAppender(LazyLedgers ledgers) {
+  LedgerAppender(LazyLedgerClient ledgers) {
     this.ledgers = ledgers;
     thread.setDaemon(true);
     thread.start();
   }
 
   @Override
-  public CompletableFuture<Void> append(Batch batch) {
+  public CompletableFuture<Void> append(LogEntry batch) {
     return enqueue(List.of(batch));
   }
 
   @Override
-  public CompletableFuture<Void> appendPartitions(List<Batch> batches) {
+  public CompletableFuture<Void> appendPartitions(List<LogEntry> batches) {
     if (batches.size() != NamePartitioner.PARTITIONS) {
       throw new IllegalArgumentException(
           batches.size() + " batches are not one for each partition");
@@ -94,8 +94,8 @@ final class LedgerAppender implements IngestLog.Appender {
     return enqueue(batches);
   }
 
-  private CompletableFuture<Void> enqueue(List<Batch> batches) {
-    Append append = new Append(batches, new CompletableFuture<>());
+  private CompletableFuture<Void> enqueue(List<LogEntry> batches) {
+    PendingAppend append = new PendingAppend(batches, new CompletableFuture<>());
     waiting.add(append);
     if (closed) {
       failWaiting(new IOException("The gateway is stopping"));
@@ -117,7 +117,7 @@ final class LedgerAppender implements IngestLog.Appender {
   private void run() {
     try {
       while (!closed) {
-        Append first = waiting.poll(IDLE_SECONDS, SECONDS);
+        PendingAppend first = waiting.poll(IDLE_SECONDS, SECONDS);
         if (first == null) {
           endStream();
         } else {
@@ -131,17 +131,17 @@ final class LedgerAppender implements IngestLog.Appender {
     }
   }
 
-  private List<Append> group(Append first) {
-    List<Append> group = new ArrayList<>(List.of(first));
+  private List<PendingAppend> group(PendingAppend first) {
+    List<PendingAppend> group = new ArrayList<>(List.of(first));
     int bytes = first.bytes();
-    for (Append next; bytes < groupBytes && (next = waiting.poll()) != null; ) {
+    for (PendingAppend next; bytes < groupBytes && (next = waiting.poll()) != null; ) {
       group.add(next);
       bytes += next.bytes();
     }
     return group;
   }
 
-  private void commitOrFail(List<Append> group) {
+  private void commitOrFail(List<PendingAppend> group) {
     long deadline = System.nanoTime() + GROUP_DEADLINE.toNanos();
     try {
 
@@ -162,7 +162,7 @@ final class LedgerAppender implements IngestLog.Appender {
   }
 
   /** The open stream may have been sealed meanwhile, which is no reason to refuse the group. */
-  private boolean tryCommitToOpenStream(List<Append> group, long deadline) {
+  private boolean tryCommitToOpenStream(List<PendingAppend> group, long deadline) {
     long maxBytes = group.get(0).batches().size() > 1 ? PARTITIONED_STREAM_BYTES : STREAM_BYTES;
     if (ledger != null && ledger.getLength() < maxBytes) {
       try {
@@ -177,14 +177,14 @@ final class LedgerAppender implements IngestLog.Appender {
     return false;
   }
 
-  private void commit(List<Append> group, long deadline) throws IOException {
+  private void commit(List<PendingAppend> group, long deadline) throws IOException {
     long entries = stream.position().entries();
     long mentions = stream.position().mentions();
     List<CompletableFuture<Long>> writes = new ArrayList<>();
-    for (Append append : group) {
+    for (PendingAppend append : group) {
       for (long end = entries + append.batches().size(); entries < end; entries++) {
-        Batch batch = append.batchFor(stream.id(), entries);
-        writes.add(ledger.writeAsync(entries, LedgerLog.encode(batch)));
+        LogEntry batch = append.batchFor(stream.id(), entries);
+        writes.add(ledger.writeAsync(entries, LedgerIngestLog.encode(batch)));
         mentions += batch.mentions();
       }
     }
@@ -192,7 +192,9 @@ final class LedgerAppender implements IngestLog.Appender {
       await(write, deadline);
     }
     stream =
-        await(ledgers.get().streams().advance(stream, new Position(entries, mentions)), deadline);
+        await(
+            ledgers.get().streams().advance(stream, new StreamPosition(entries, mentions)),
+            deadline);
     acknowledged.put(stream.id(), mentions);
   }
 
@@ -200,7 +202,7 @@ final class LedgerAppender implements IngestLog.Appender {
     if (System.nanoTime() - deadline > 0) {
       throw new IOException("they did not answer in time");
     }
-    int bookies = await(new LedgerCensus(ledgers.get()).writable(), deadline).size();
+    int bookies = await(new LedgerInventory(ledgers.get()).writable(), deadline).size();
     if (bookies < NodeConfig.COPIES) {
       throw new IOException("only %d take writes".formatted(bookies));
     }
@@ -243,11 +245,11 @@ final class LedgerAppender implements IngestLog.Appender {
   }
 
   private static <T> T await(CompletableFuture<T> future, long deadline) throws IOException {
-    return Ledgers.await(future, Duration.ofNanos(deadline - System.nanoTime()));
+    return LedgerClient.await(future, Duration.ofNanos(deadline - System.nanoTime()));
   }
 
   private void failWaiting(IOException failure) {
-    for (Append append; (append = waiting.poll()) != null; ) {
+    for (PendingAppend append; (append = waiting.poll()) != null; ) {
       append.done().completeExceptionally(failure);
     }
   }

@@ -18,17 +18,17 @@ import java.util.TreeMap;
 public record StorageHealth(
     String zookeeperLeader,
     List<String> voters,
-    Trees trees,
+    HexTreeDigests trees,
     List<String> bookies,
     long shortOfCopies,
     List<String> refilling) {
 
   /** {@link TreeDigests}, in hexadecimal, since not every reader of JSON keeps 64 bits. */
-  public record Trees(String zxid, Map<String, String> digests) {
-    static Trees of(TreeDigests trees) {
+  public record HexTreeDigests(String zxid, Map<String, String> digests) {
+    static HexTreeDigests of(TreeDigests trees) {
       Map<String, String> digests = new TreeMap<>();
       trees.byVoter().forEach((at, digest) -> digests.put(at.toString(), Long.toHexString(digest)));
-      return new Trees(Long.toHexString(trees.zxid()), digests);
+      return new HexTreeDigests(Long.toHexString(trees.zxid()), digests);
     }
   }
 

@@ -3,16 +3,16 @@ package coref.cluster.voter;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import coref.cluster.config.StatusPort;
-import coref.cluster.patches.zookeeper.CautiousPeer;
 import coref.cluster.patches.zookeeper.FourLetterWords;
+import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
+import coref.cluster.patches.zookeeper.RecoveryQuorum;
 import coref.cluster.patches.zookeeper.VoterFolder;
-import coref.cluster.patches.zookeeper.Witnesses;
-import coref.cluster.process.Child;
-import coref.cluster.process.Jvm;
-import coref.cluster.zookeeper.Ensemble;
-import coref.cluster.zookeeper.Logins;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.JvmOptions;
+import coref.cluster.zookeeper.SaslConfiguration;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import java.io.IOException;
 import java.net.SocketException;
@@ -33,7 +33,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The voter's process: a ZooKeeper server, and the {@link Steward} while it leads. */
+/** The voter's process: a ZooKeeper server, and the {@link EnsembleReconfigurer} while it leads. */
 public final class VoterMain {
   /** It grows on demand, for ledgers' metadata and ten minutes of manifests. */
   private static final int HEAP_MB = 384;
@@ -67,18 +67,18 @@ public final class VoterMain {
   private final NodeConfig node;
   private final long id;
   private final VoterFolder folder;
-  private final CautiousPeer peer;
+  private final RecoveringQuorumPeer peer;
 
   private VoterMain(NodeConfig node, long id) throws IOException {
     this.node = node;
     this.id = id;
     this.folder = new VoterFolder(node, id);
-    this.peer = new CautiousPeer(node, folder);
+    this.peer = new RecoveringQuorumPeer(node, folder);
   }
 
-  public static Child child(NodeConfig node, BooleanSupplier isVoter) {
-    List<String> options = List.of(Jvm.QUICK_COMPILER_ONLY);
-    return new Child(
+  public static ChildSpec child(NodeConfig node, BooleanSupplier isVoter) {
+    List<String> options = List.of(JvmOptions.QUICK_COMPILER_ONLY);
+    return new ChildSpec(
         "voter",
         VoterMain.class,
         HEAP_MB * node.slack(),
@@ -90,27 +90,27 @@ public final class VoterMain {
   public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
-    Logins.install(node.secret());
+    SaslConfiguration.install(node.secret());
     // The peer reads this when it is made, which is before the settings are.
     QuorumPeerConfig.setReconfigEnabled(true);
     FourLetterWords.disable();
-    Ensemble known = Ensemble.known(node);
+    VoterEnsemble known = VoterEnsemble.known(node);
     new VoterMain(node, known.idOf(node.address()).orElseThrow()).run(known);
     System.exit(1);
   }
 
-  private void run(Ensemble known) throws Exception {
+  private void run(VoterEnsemble known) throws Exception {
     ScheduledExecutorService chores =
         Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("chores"));
-    repeat(chores, new Steward(node, peer)::step, Duration.ofSeconds(2));
-    repeat(chores, new LinkCheck(node, peer)::step, LinkCheck.EVERY);
-    repeat(chores, new TreeCheck(node, peer, folder)::step, Duration.ofSeconds(2));
+    repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
+    repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.EVERY);
+    repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
     repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
     try (StatusPort unused =
         new StatusPort(
-            node.address().socket(Port.VOTER_STATUS),
+            node.address().socket(NodePort.VOTER_STATUS),
             node.secret(),
             () -> peer.status().orElse(null))) {
       peer.serve(folder.configure(known));
@@ -132,7 +132,7 @@ public final class VoterMain {
    * loss of power the others would wait for ever for this voter, so it then answers as an empty
    * one.
    */
-  private void startAfreshIfSafe(Ensemble known, RuntimeException failure) throws IOException {
+  private void startAfreshIfSafe(VoterEnsemble known, RuntimeException failure) throws IOException {
     if (peer.status().isPresent()) {
       return;
     }
@@ -145,7 +145,7 @@ public final class VoterMain {
       log.error("Cannot load this voter's files. Deleting them, to copy the leader's");
       folder.delete();
     } else if (isOfReading(failure)
-        && Witnesses.of(known, id, heard, Set.of()).canDoWithoutSelf()) {
+        && RecoveryQuorum.of(known, id, heard, Set.of()).canDoWithoutSelf()) {
       log.error("Cannot load this voter's files", failure);
       folder.setAsideAndHalt("what ZooKeeper can load");
     }
@@ -159,7 +159,7 @@ public final class VoterMain {
   /** The node was replaced as a voter and chosen again, before its supervisor noticed. */
   private void exitIfRenumbered() {
     try {
-      if (Ensemble.known(node).idOf(node.address()).filter(now -> now != id).isPresent()) {
+      if (VoterEnsemble.known(node).idOf(node.address()).filter(now -> now != id).isPresent()) {
         Runtime.getRuntime().halt(0);
       }
     } catch (IOException e) {

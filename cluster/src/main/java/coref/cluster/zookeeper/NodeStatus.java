@@ -8,4 +8,5 @@ import java.util.Map;
  * @param joined whether it is in touch with ZooKeeper, as a member
  * @param children the pid of each one that runs, by name
  */
-public record NodeStatus(long pid, Ensemble ensemble, boolean joined, Map<String, Long> children) {}
+public record NodeStatus(
+    long pid, VoterEnsemble ensemble, boolean joined, Map<String, Long> children) {}

@@ -3,16 +3,16 @@ package coref.cluster.zookeeper;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import coref.cluster.config.Address;
+import coref.cluster.config.NodeAddress;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
 /** The digests of the voters' trees after one and the same transaction. They should be equal. */
-public record TreeDigests(long zxid, Map<Address, Long> byVoter) {
+public record TreeDigests(long zxid, Map<NodeAddress, Long> byVoter) {
   /** After the latest of the transactions that most of them can tell of. */
-  public static Optional<TreeDigests> of(Map<Address, VoterStatus> voters) {
+  public static Optional<TreeDigests> of(Map<NodeAddress, VoterStatus> voters) {
     return voters.values().stream()
         .flatMap(voter -> voter.digests().keySet().stream())
         .collect(groupingBy(zxid -> zxid, counting()))
@@ -22,15 +22,15 @@ public record TreeDigests(long zxid, Map<Address, Long> byVoter) {
         .map(most -> after(most.getKey(), voters));
   }
 
-  private static TreeDigests after(long zxid, Map<Address, VoterStatus> voters) {
-    Map<Address, Long> digests = new HashMap<>();
+  private static TreeDigests after(long zxid, Map<NodeAddress, VoterStatus> voters) {
+    Map<NodeAddress, Long> digests = new HashMap<>();
     voters.forEach(
         (address, voter) -> digests.compute(address, (key, none) -> voter.digests().get(zxid)));
     return new TreeDigests(zxid, digests);
   }
 
   /** Whether so many of these nodes agree on a tree, and the given node has another. */
-  public boolean outvote(Address node, Collection<Address> others, int enough) {
+  public boolean outvote(NodeAddress node, Collection<NodeAddress> others, int enough) {
     Long own = byVoter.get(node);
     return own != null
         && others.stream()

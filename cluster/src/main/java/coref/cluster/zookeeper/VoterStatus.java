@@ -1,8 +1,8 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.config.Address;
-import coref.cluster.config.Port;
-import coref.cluster.config.Secret;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodePort;
 import coref.cluster.config.StatusPort;
 import java.util.Map;
 import java.util.SortedMap;
@@ -23,17 +23,17 @@ import java.util.SortedMap;
  */
 public record VoterStatus(
     long id,
-    Ensemble ensemble,
-    History history,
+    VoterEnsemble ensemble,
+    LogPosition history,
     long promised,
     long leader,
     boolean caughtUp,
     boolean heardAll,
     boolean level,
-    Agreement agreement,
+    DigestAgreement agreement,
     SortedMap<Long, Long> digests) {
   /** How a voter's tree compares with the digest in the last transaction that it applied. */
-  public enum Agreement {
+  public enum DigestAgreement {
     SAME,
     /** It has differed since a leader's first transaction, so either of the two may be wrong. */
     DISPUTED,
@@ -49,30 +49,31 @@ public record VoterStatus(
    * @param term what ZooKeeper calls its current epoch; 0 on an empty disk
    * @param zxid its last transaction
    */
-  public record History(long term, long zxid) implements Comparable<History> {
-    public static final History EMPTY = new History(0, 0);
+  public record LogPosition(long term, long zxid) implements Comparable<LogPosition> {
+    public static final LogPosition EMPTY = new LogPosition(0, 0);
 
     @Override
-    public int compareTo(History other) {
+    public int compareTo(LogPosition other) {
       return term == other.term ? Long.compare(zxid, other.zxid) : Long.compare(term, other.term);
     }
 
-    public boolean isAtLeast(History other) {
+    public boolean isAtLeast(LogPosition other) {
       return compareTo(other) >= 0;
     }
   }
 
   /** Those that answer, joining ones too, under the ids that the ensemble gives them. */
-  public static Map<Address, VoterStatus> askAll(Ensemble ensemble, Secret secret) {
-    Map<Address, VoterStatus> answers =
-        StatusPort.askAll(ensemble.all().values(), Port.VOTER_STATUS, secret, VoterStatus.class);
+  public static Map<NodeAddress, VoterStatus> askAll(VoterEnsemble ensemble, ClusterSecret secret) {
+    Map<NodeAddress, VoterStatus> answers =
+        StatusPort.askAll(
+            ensemble.all().values(), NodePort.VOTER_STATUS, secret, VoterStatus.class);
     answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.all().get(a.getValue().id())));
     return answers;
   }
 
   /** Whether it is level with its leader, and has the leader's tree. */
   public boolean serving() {
-    return level && (leader == id || agreement == Agreement.SAME);
+    return level && (leader == id || agreement == DigestAgreement.SAME);
   }
 
   public boolean leads() {

@@ -1,5 +1,5 @@
 /**
  * The client's side of ZooKeeper: sessions, logins and the list of voters. Each node keeps a {@link
- * Registration} there, and all see the result through a {@link Membership}.
+ * NodeRegistration} there, and all see the result through a {@link MembershipCache}.
  */
 package coref.cluster.zookeeper;

@@ -18,17 +18,18 @@ class StatusPortTest {
   /** Elections depend on these ports. */
   @Test
   void strangersWhoTrickleKeepNobodyFromAnAnswer(@TempDir Path folder) throws Exception {
-    Secret secret = Secret.readOrCreate(folder.resolve("secret"));
-    Address node = FreePorts.blocks(1, Optional.empty(), List.of()).get(0);
+    ClusterSecret secret = ClusterSecret.readOrCreate(folder.resolve("secret"));
+    NodeAddress node = FreePorts.blocks(1, Optional.empty(), List.of()).get(0);
     List<Socket> strangers = new ArrayList<>();
-    try (StatusPort unused = new StatusPort(node.socket(Port.SUPERVISOR), secret, () -> "well")) {
+    try (StatusPort unused =
+        new StatusPort(node.socket(NodePort.SUPERVISOR), secret, () -> "well")) {
       Optional<String> answer;
       do {
         for (int i = 0; i < 300; i++) {
-          strangers.add(new Socket(node.host(), node.port(Port.SUPERVISOR)));
+          strangers.add(new Socket(node.host(), node.port(NodePort.SUPERVISOR)));
         }
         strangers.removeIf(stranger -> !trickle(stranger));
-        answer = StatusPort.ask(node, Port.SUPERVISOR, secret, String.class);
+        answer = StatusPort.ask(node, NodePort.SUPERVISOR, secret, String.class);
       } while (answer.isEmpty());
       assertThat(answer).contains("well");
     } finally {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
-import coref.cluster.config.Address;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Secret;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -87,13 +87,13 @@ final class ExternalMasterTest {
 
   private NodeConfig external(String pages) throws IOException {
     return node(
-        Map.of("spark.master", MASTER, "spark.authenticate", "false", Masters.PAGES, pages));
+        Map.of("spark.master", MASTER, "spark.authenticate", "false", SparkMasters.PAGES, pages));
   }
 
   private NodeConfig node(Map<String, String> settings) throws IOException {
     Path secret = dir.resolve("secret");
-    Secret.readOrCreate(secret);
-    List<Address> seeds = Stream.of("a", "b", "c").map(Address::parse).toList();
+    ClusterSecret.readOrCreate(secret);
+    List<NodeAddress> seeds = Stream.of("a", "b", "c").map(NodeAddress::parse).toList();
     return new NodeConfig(
         "a", dir.toString(), seeds.get(0), seeds, secret.toString(), 4, 1, 4096, 60, settings);
   }

@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.process.Jvm;
-import coref.inference.dataflow.Mail;
+import coref.cluster.config.NodePort;
+import coref.cluster.process.JvmOptions;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.spark.StageFailedException;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.PoolWorkers;
-import coref.store.worker.Site;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +49,7 @@ class SparkDriverTest {
   private static final int SHARDS = 12;
   private static final int STAGES = 6;
   private static final int FAULTY_STAGE = 3;
-  private static final Stage GOSSIP = new Gossip(200);
+  private static final Stage GOSSIP = new ChainedHashStage(200);
 
   /** A key, a length and the key again. */
   private static final int MESSAGE_BYTES = 2 * Long.BYTES + 1;
@@ -57,7 +57,7 @@ class SparkDriverTest {
   private static final Manifest BASE = Manifest.empty(SHARDS, 0);
 
   @TempDir static Path dir;
-  private static SparkRig rig;
+  private static SparkTestCluster rig;
   private static List<Map<String, Long>> expected;
 
   private enum Fault {
@@ -69,13 +69,13 @@ class SparkDriverTest {
   }
 
   /** Gossip, but for a fault whenever it runs on one of the victims. */
-  private record Faulty(Fault fault, Set<String> victims, String folder) implements Stage {
-    Faulty(Fault fault, Set<String> victims) {
+  private record FaultyStage(Fault fault, Set<String> victims, String folder) implements Stage {
+    FaultyStage(Fault fault, Set<String> victims) {
       this(fault, victims, String.valueOf(dir));
     }
 
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       GOSSIP.run(shard, mail, tally);
       if (victims.contains(NodeExecutor.ofThisProcess().node())) {
         try {
@@ -101,45 +101,45 @@ class SparkDriverTest {
   }
 
   /** Gossip, but on node_1 no task ends, and the first to make the file stops its own process. */
-  private record Pausing(String file) implements Stage {
+  private record PausingStage(String file) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       try {
         if (NodeExecutor.ofThisProcess().node().equals("node_1")
             && new File(file).createNewFile()) {
-          SparkRig.signal(ProcessHandle.current(), "STOP");
+          SparkTestCluster.signal(ProcessHandle.current(), "STOP");
         }
       } catch (IOException | InterruptedException e) {
         throw new IllegalStateException(e);
       }
-      new Faulty(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
+      new FaultyStage(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
     }
   }
 
-  private record Whereabouts() implements Stage {
+  private record ReportNodeStage() implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       tally.add(NodeExecutor.ofThisProcess().node(), 1);
     }
   }
 
   @BeforeAll
   static void start() throws IOException {
-    Site site = SparkRig.localSite(dir.resolve("pool"), SHARDS);
-    try (PoolWorkers pool = new PoolWorkers(site, 1)) {
+    TaskEnvironment site = SparkTestCluster.localSite(dir.resolve("pool"), SHARDS);
+    try (ThreadPoolWorkers pool = new ThreadPoolWorkers(site, 1)) {
       expected = epoch(pool, GOSSIP);
     }
     site.segments().close();
     site.storage().close();
     rig =
-        new SparkRig(
+        new SparkTestCluster(
             dir,
             NODES,
             CORES,
             SHARDS,
             Map.of(
                 "executor-java-options",
-                Jvm.QUICK_COMPILER_ONLY,
+                JvmOptions.QUICK_COMPILER_ONLY,
                 "spark.log.level",
                 "OFF",
                 "spark.ui.filters",
@@ -177,7 +177,7 @@ class SparkDriverTest {
       }
       // None has been given up, which would change no tally.
       for (Set<String> used = new HashSet<>(); used.size() < NODES; ) {
-        used.addAll(workers.run(new Whereabouts()).sums().keySet());
+        used.addAll(workers.run(new ReportNodeStage()).sums().keySet());
       }
     }
     awaitNoShuffleFiles();
@@ -187,8 +187,10 @@ class SparkDriverTest {
   @Test
   @Order(2)
   void aTaskThatIsSlowOrNeverEndsIsRelievedByTheSecondHolders() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.SLOW, Set.of("node_0")))).isEqualTo(expected);
-    assertThat(epoch(rig.driver, new Faulty(Fault.ENDLESS, Set.of("node_2")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, new FaultyStage(Fault.SLOW, Set.of("node_0"))))
+        .isEqualTo(expected);
+    assertThat(epoch(rig.driver, new FaultyStage(Fault.ENDLESS, Set.of("node_2"))))
+        .isEqualTo(expected);
   }
 
   @Test
@@ -202,7 +204,8 @@ class SparkDriverTest {
   void withOneHopAKilledExecutorChangesNothing() throws Exception {
     ProcessHandle victim = rig.executor("node_2");
     while (victim.isAlive()) {
-      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, Set.of("node_2")))).isEqualTo(expected);
+      assertThat(epoch(rig.driver, new FaultyStage(Fault.KILLED, Set.of("node_2"))))
+          .isEqualTo(expected);
     }
     requireHaltedInATask(victim);
   }
@@ -211,9 +214,9 @@ class SparkDriverTest {
   @Test
   @Order(5)
   void aPausedDriverLosesItsExecutorsToItsSuccessor() throws Exception {
-    rig.driver.begin(BASE, 0).run(new Gossip(7));
+    rig.driver.begin(BASE, 0).run(new ChainedHashStage(7));
     rig.driver.close();
-    SparkRig.signal(rig.startOtherDriver(), "STOP");
+    SparkTestCluster.signal(rig.startOtherDriver(), "STOP");
 
     NodeConfig node = rig.node(0);
     Path secret = Files.writeString(dir.resolve("spark-secret"), node.secret().derive("spark"));
@@ -221,13 +224,14 @@ class SparkDriverTest {
         Map.of(
             "spark.coref.twoHopsAbove", "1",
             "spark.coref.shardsPerRelay", "1",
-            "spark.master", "spark://" + node.address().hostAndPort(Port.SPARK_MASTER),
-            "spark.coref.masterPages", "http://" + node.address().hostAndPort(Port.MASTER_PAGES),
+            "spark.master", "spark://" + node.address().hostAndPort(NodePort.SPARK_MASTER),
+            "spark.coref.masterPages",
+                "http://" + node.address().hostAndPort(NodePort.MASTER_PAGES),
             "spark.authenticate.secret.file", secret.toString(),
             "spark.network.crypto.enabled", "true",
             "spark.network.crypto.authEngineVersion", "2",
             "spark.network.crypto.cipher", "AES/GCM/NoPadding",
-            "spark.executor.defaultJavaOptions", Jvm.QUICK_COMPILER_ONLY));
+            "spark.executor.defaultJavaOptions", JvmOptions.QUICK_COMPILER_ONLY));
     awaitExecutors();
 
     awaitNoShuffleFiles();
@@ -243,7 +247,7 @@ class SparkDriverTest {
   @Test
   @Order(7)
   void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
-    Stage broken = new Faulty(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
+    Stage broken = new FaultyStage(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
     assertThatThrownBy(() -> epoch(rig.driver, broken))
         .isInstanceOf(StageFailedException.class)
         .hasMessageContaining("No space left");
@@ -259,7 +263,7 @@ class SparkDriverTest {
     do {
       awaitExecutors();
       victims = holders.stream().map(rig::executor).toList();
-      assertThat(epoch(rig.driver, new Faulty(Fault.KILLED, holders))).isEqualTo(expected);
+      assertThat(epoch(rig.driver, new FaultyStage(Fault.KILLED, holders))).isEqualTo(expected);
     } while (victims.stream().anyMatch(ProcessHandle::isAlive));
     victims.forEach(SparkDriverTest::requireHaltedInATask);
   }
@@ -267,20 +271,21 @@ class SparkDriverTest {
   @Test
   @Order(9)
   void aStageThatFailsOnOneNodeRunsOnTheOthers() throws Exception {
-    assertThat(epoch(rig.driver, new Faulty(Fault.THROWS, Set.of("node_0")))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, new FaultyStage(Fault.THROWS, Set.of("node_0"))))
+        .isEqualTo(expected);
   }
 
   @Test
   @Order(10)
   void aShardGoesToAThirdNodeWhenBothItsHoldersDisksAreFull() throws Exception {
     Set<String> holders = Set.copyOf(rig.placement.holders(0));
-    assertThat(epoch(rig.driver, new Faulty(Fault.THROWS, holders))).isEqualTo(expected);
+    assertThat(epoch(rig.driver, new FaultyStage(Fault.THROWS, holders))).isEqualTo(expected);
   }
 
   @Test
   @Order(11)
   void aStageThatKeepsRunningOutOfMemoryFailsTheEpochWithItsCause() throws Exception {
-    Stage greedy = new Faulty(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
+    Stage greedy = new FaultyStage(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
     assertThatThrownBy(() -> epoch(rig.driver, greedy))
         .isInstanceOf(StageFailedException.class)
         .hasMessageContaining("ran out of memory");
@@ -293,7 +298,7 @@ class SparkDriverTest {
   void aBugThatShowsOnTwoExecutorsDoesNotWaitForAThird() throws Exception {
     String runs = Files.createDirectory(dir.resolve("runs")).toString();
     String nodes = Files.createDirectory(dir.resolve("nodes-that-threw")).toString();
-    Stage endless = new Faulty(Fault.ENDLESS, Set.of("node_0", "node_1", "node_2"));
+    Stage endless = new FaultyStage(Fault.ENDLESS, Set.of("node_0", "node_1", "node_2"));
     Stage buggy =
         (shard, mail, tally) -> {
           if (shard.index() == 0) {
@@ -339,18 +344,18 @@ class SparkDriverTest {
     for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
       Files.deleteIfExists(inTask);
       try {
-        Stage pausing = new Pausing(inTask.toString());
-        assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkRig.isStopped(victim))))
+        Stage pausing = new PausingStage(inTask.toString());
+        assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkTestCluster.isStopped(victim))))
             .isEqualTo(expected);
         assertThat(paused.get() || victim.isAlive())
             .as("the stage ends before Spark has killed the paused executor")
             .isTrue();
       } finally {
         if (paused.get() || Files.exists(inTask)) {
-          while (victim.isAlive() && !SparkRig.isStopped(victim)) {
+          while (victim.isAlive() && !SparkTestCluster.isStopped(victim)) {
             Thread.sleep(5);
           }
-          SparkRig.signal(victim, "CONT");
+          SparkTestCluster.signal(victim, "CONT");
         }
       }
     }

@@ -5,20 +5,20 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.bookkeeper.LedgerCensus;
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.LedgerIds;
-import coref.cluster.config.Address;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
-import coref.cluster.patches.bookkeeper.Ensembles;
-import coref.cluster.patches.bookkeeper.PromptRegistration;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
-import coref.cluster.zookeeper.ZooKeepers;
-import coref.store.Blobs;
+import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.BlobStore;
 import coref.store.Storage;
-import coref.store.Storage.Unreadable;
+import coref.store.Storage.UnreadableData;
 import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -55,12 +55,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** The storage of the smallest cluster, while nothing fails. */
 class ClusterStorageTest extends StorageContract {
   @TempDir static Path dir;
-  private static Rig rig;
+  private static StorageTestCluster rig;
   private static CuratorFramework curator;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    rig = new Rig(dir, 600);
+    rig = new StorageTestCluster(dir, 600);
     rig.up(3);
     curator = rig.curator(0);
     curator.blockUntilConnected();
@@ -73,10 +73,10 @@ class ClusterStorageTest extends StorageContract {
 
   @Override
   protected Storage open() throws Exception {
-    ZooKeepers.ensure(curator, "/leader");
+    ZooKeeperClients.ensure(curator, "/leader");
     ClusterStorage storage = ClusterStorage.open(rig.node(0), curator);
     Storage led = storage.ledBy("/leader");
-    Rig.retry(led.pointer()::latest);
+    StorageTestCluster.retry(led.pointer()::latest);
     return new Storage() {
       @Override
       public IngestLog log() {
@@ -84,7 +84,7 @@ class ClusterStorageTest extends StorageContract {
       }
 
       @Override
-      public Blobs blobs() {
+      public BlobStore blobs() {
         return led.blobs();
       }
 
@@ -108,7 +108,7 @@ class ClusterStorageTest extends StorageContract {
   @Test
   void eachPartitionGetsAnEntryOfItsOwnNumberWhateverCameBefore() throws Exception {
     IngestLog log = rig.storage(1).log();
-    Cut before = Rig.retry(() -> log.cut(Cut.EMPTY));
+    Cut before = StorageTestCluster.retry(() -> log.cut(Cut.EMPTY));
     try (IngestLog.Appender appender = log.appender()) {
       for (int i = 0; i < 2; i++) {
         appender.append(batch("alone")).get();
@@ -130,9 +130,9 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void aDeposedLeaderCanNeitherPublishNorRetire() throws Exception {
-    ZooKeepers.ensure(curator, "/deposed");
+    ZooKeeperClients.ensure(curator, "/deposed");
     EpochPointer pointer = rig.storage(1).ledBy("/deposed").pointer();
-    pointer.publish(after(Rig.retry(pointer::latest)));
+    pointer.publish(after(StorageTestCluster.retry(pointer::latest)));
     Manifest last = pointer.latest();
 
     curator.delete().forPath("/deposed");
@@ -154,7 +154,8 @@ class ClusterStorageTest extends StorageContract {
             () -> {
               for (long floor = 0; floor < target; Thread.sleep(1)) {
                 floor = published.get();
-                assertThat(Rig.retry(reader::latest).epoch()).isGreaterThanOrEqualTo(floor);
+                assertThat(StorageTestCluster.retry(reader::latest).epoch())
+                    .isGreaterThanOrEqualTo(floor);
               }
               return null;
             });
@@ -175,14 +176,14 @@ class ClusterStorageTest extends StorageContract {
     // As a distributor does that has waited the leases out.
     Callable<Void> overtake =
         () -> {
-          for (String lease : curator.getChildren().forPath(Leases.ZNODE)) {
-            curator.delete().quietly().forPath(Leases.ZNODE + "/" + lease);
+          for (String lease : curator.getChildren().forPath(ReadLeases.ZNODE)) {
+            curator.delete().quietly().forPath(ReadLeases.ZNODE + "/" + lease);
           }
           publisher.publish(after(publisher.latest()));
           return null;
         };
-    try (InterruptedRounds rounds = new InterruptedRounds(rig.node(0));
-        LatestEpoch reader = new LatestEpoch(rig.node(0), rounds)) {
+    try (InterceptingSessions rounds = new InterceptingSessions(rig.node(0));
+        EpochPointerReader reader = new EpochPointerReader(rig.node(0), rounds)) {
       reader.read();
       rounds.beforeTheNextRead(overtake);
       Manifest seen = reader.read().manifest();
@@ -197,8 +198,8 @@ class ClusterStorageTest extends StorageContract {
     byte[] noise = new byte[600_000];
     new Random(1).nextBytes(noise);
     Path original = Files.write(dir.resolve("noise"), noise);
-    Blobs blobs = rig.storage(1).blobs();
-    long blob = Rig.retry(() -> blobs.put(original, 1, 0));
+    BlobStore blobs = rig.storage(1).blobs();
+    long blob = StorageTestCluster.retry(() -> blobs.put(original, 1, 0));
     Path file = blobs.folderOnThisNode().orElseThrow().resolve(Long.toString(blob));
     assertThat(file).hasSameBinaryContentAs(original);
 
@@ -206,39 +207,40 @@ class ClusterStorageTest extends StorageContract {
     blobs.fetch(blob, dir.resolve("fetched"));
     assertThat(dir.resolve("fetched")).hasSameBinaryContentAs(original);
     blobs.suspect(blob);
-    Rig.await("the repair", () -> Files.mismatch(file, original) < 0);
+    StorageTestCluster.await("the repair", () -> Files.mismatch(file, original) < 0);
 
     blobs.delete(blob);
-    Rig.await("the file to go", () -> !Files.exists(file));
+    StorageTestCluster.await("the file to go", () -> !Files.exists(file));
   }
 
   @Test
   void aBlobIsUnreadableOnlyWhileNoBookieHasItIntact() throws Exception {
     ClusterStorage storage = rig.storage(1);
     Path original = Files.write(dir.resolve("text"), "all three copies".getBytes(US_ASCII));
-    long read = Rig.retry(() -> storage.blobs().put(original, 1, 0));
-    long unread = Rig.retry(() -> storage.blobs().put(original, 1, 0));
-    long whole = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    long read = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
+    long unread = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
+    long whole = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
     List<Path> folders = rig.cluster.nodes().stream().map(BlobFiles::folder).toList();
     for (long blob : List.of(read, unread)) {
       Files.delete(folders.get(0).resolve(Long.toString(blob)));
       Files.writeString(folders.get(1).resolve(Long.toString(blob)), "all three broken");
       Files.writeString(folders.get(2).resolve(Long.toString(blob)), "cut short");
     }
-    Callable<List<Unreadable>> find =
+    Callable<List<UnreadableData>> find =
         () -> storage.findUnreadable(Set.of(read, unread, whole), Cut.EMPTY, Cut.EMPTY);
 
     assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
-    Rig.await("the report", storage::suspectsDamage);
-    assertThat(Rig.retry(find))
+    StorageTestCluster.await("the report", storage::suspectsDamage);
+    assertThat(StorageTestCluster.retry(find))
         .containsExactlyInAnyOrder(
-            new Unreadable(read, false, List.of()), new Unreadable(unread, false, List.of()));
+            new UnreadableData(read, false, List.of()),
+            new UnreadableData(unread, false, List.of()));
 
     Files.copy(original, folders.get(0).resolve(Long.toString(read)));
-    Rig.await(
+    StorageTestCluster.await(
         "one to be left",
-        () -> find.call().equals(List.of(new Unreadable(unread, false, List.of()))));
+        () -> find.call().equals(List.of(new UnreadableData(unread, false, List.of()))));
     storage.blobs().deleteAll(List.of(read, unread, whole));
   }
 
@@ -246,7 +248,7 @@ class ClusterStorageTest extends StorageContract {
   void aBookieWhoseDiskFailsAReadMayStillHaveItsCopy() throws Exception {
     ClusterStorage storage = rig.storage(1);
     Path original = Files.write(dir.resolve("text"), "one copy is left".getBytes(US_ASCII));
-    long blob = Rig.retry(() -> storage.blobs().put(original, 1, 0));
+    long blob = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
     for (NodeConfig node : rig.cluster.nodes()) {
       Files.delete(BlobFiles.folder(node).resolve(Long.toString(blob)));
     }
@@ -256,28 +258,32 @@ class ClusterStorageTest extends StorageContract {
     assertThatThrownBy(() -> storage.blobs().fetch(blob, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
     List<String> failing = List.of(rig.node(2).address().toString());
-    Callable<List<Unreadable>> find =
+    Callable<List<UnreadableData>> find =
         () -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY);
-    Rig.await("the report", () -> !find.call().isEmpty());
-    assertThat(Rig.retry(find)).containsExactly(new Unreadable(blob, false, failing));
+    StorageTestCluster.await("the report", () -> !find.call().isEmpty());
+    assertThat(StorageTestCluster.retry(find))
+        .containsExactly(new UnreadableData(blob, false, failing));
     storage.blobs().delete(blob);
   }
 
   @Test
   void bookKeeperPlacesASegmentOnTheServersOfItsShard() throws Exception {
-    List<Address> servers = List.of(rig.node(2).address(), rig.node(0).address());
-    try (Ledgers ledgers = Rig.retry(() -> Ledgers.connect(rig.node(0)))) {
+    List<NodeAddress> servers = List.of(rig.node(2).address(), rig.node(0).address());
+    try (LedgerClient ledgers = StorageTestCluster.retry(() -> LedgerClient.connect(rig.node(0)))) {
       ledgers.prefer(shard -> servers);
       for (int i = 0; i < 5; i++) {
         WriteAdvHandle blob =
-            Rig.retry(
+            StorageTestCluster.retry(
                 () ->
                     ledgers
-                        .create(LedgerIds.newBlob(1, 0), Ensembles.forShard(0), WriteFlag.NONE)
+                        .create(
+                            LedgerIds.newBlob(1, 0),
+                            ShardAwareEnsemblePolicy.forShard(0),
+                            WriteFlag.NONE)
                         .get());
         assertThat(
                 blob.getLedgerMetadata().getEnsembleAt(0).stream()
-                    .map(LedgerCensus::nodeOf)
+                    .map(LedgerInventory::nodeOf)
                     .limit(2))
             .isEqualTo(servers);
         ledgers.delete(List.of(blob.getId()));
@@ -296,13 +302,14 @@ class ClusterStorageTest extends StorageContract {
   void aBookieRegistersInPlaceOfItsEarlierSessionWhichChoseItsVoter() throws Exception {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri("zk+null://unused/registry");
-    ZooKeepers.ensure(curator, "/registry/available");
-    try (RenewingZooKeeper first = new RenewingZooKeeper(rig.node(0), Rig.PATIENCE);
-        RenewingZooKeeper second = new RenewingZooKeeper(rig.node(0), Rig.PATIENCE)) {
+    ZooKeeperClients.ensure(curator, "/registry/available");
+    try (RenewingZooKeeper first = new RenewingZooKeeper(rig.node(0), StorageTestCluster.PATIENCE);
+        RenewingZooKeeper second =
+            new RenewingZooKeeper(rig.node(0), StorageTestCluster.PATIENCE)) {
       for (RenewingZooKeeper session : List.of(first, second)) {
         session.connect();
-        Rig.await("a session of our own making", session::usesOwnSession);
-        new PromptRegistration(settings, session)
+        StorageTestCluster.await("a session of our own making", session::usesOwnSession);
+        new TakeoverRegistrationManager(settings, session)
             .registerBookie(BookieId.parse("host:1"), false, BookieServiceInfo.EMPTY);
       }
       assertThat(second.exists("/registry/available/host:1", false).getEphemeralOwner())
@@ -313,15 +320,16 @@ class ClusterStorageTest extends StorageContract {
   @Test
   void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
     EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
-    Manifest next = after(Rig.retry(publisher::latest));
+    Manifest next = after(StorageTestCluster.retry(publisher::latest));
     // Longer than the distributor's own, as that of a node with other settings may be.
-    Duration term = Leases.termOf(rig.node(0)).plusMillis(500);
-    String silent = Leases.newZnode(term);
-    ZooKeepers.ensure(curator, silent);
+    Duration term = ReadLeases.termOf(rig.node(0)).plusMillis(500);
+    String silent = ReadLeases.newZnode(term);
+    ZooKeeperClients.ensure(curator, silent);
     long began = System.nanoTime();
     publisher.publish(next);
     assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(term);
-    Rig.await("the lease to be forgotten", () -> curator.checkExists().forPath(silent) == null);
+    StorageTestCluster.await(
+        "the lease to be forgotten", () -> curator.checkExists().forPath(silent) == null);
   }
 
   @Test
@@ -337,10 +345,10 @@ class ClusterStorageTest extends StorageContract {
   void aStrangerCanUseNeitherZooKeeperNorABookie() throws Exception {
     try (Storage storage = open()) {
       long blob = storage.blobs().put(Files.writeString(dir.resolve("blob"), "confidential"), 1);
-      assertThat(Stranger.attempts(rig.node(0), blob, Stranger.Password.RIGHT))
+      assertThat(StockClientMain.attempts(rig.node(0), blob, StockClientMain.Password.RIGHT))
           .containsExactly("zookeeper admits", "bookie admits");
-      for (var password : List.of(Stranger.Password.NONE, Stranger.Password.WRONG)) {
-        assertThat(Stranger.attempts(rig.node(0), blob, password))
+      for (var password : List.of(StockClientMain.Password.NONE, StockClientMain.Password.WRONG)) {
+        assertThat(StockClientMain.attempts(rig.node(0), blob, password))
             .containsExactly("zookeeper refuses", "bookie refuses");
       }
     }
@@ -348,7 +356,8 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void statusPortsAndFourLetterWordsTellAStrangerNothing() throws Exception {
-    for (Port port : List.of(Port.VOTER_CLIENT, Port.VOTER_STATUS, Port.SUPERVISOR)) {
+    for (NodePort port :
+        List.of(NodePort.VOTER_CLIENT, NodePort.VOTER_STATUS, NodePort.SUPERVISOR)) {
       try (Socket socket = new Socket()) {
         socket.connect(rig.node(0).address().socket(port));
         socket.getOutputStream().write("srvr".getBytes(US_ASCII));

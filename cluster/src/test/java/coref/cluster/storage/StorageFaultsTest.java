@@ -6,14 +6,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerIds;
-import coref.cluster.config.Address;
 import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
-import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -58,7 +58,7 @@ class StorageFaultsTest {
    */
   @Test
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(5);
       rig.awaitVoters(5); // So that 3 and 4 return with disks that are behind, and not empty.
       ClusterStorage client = rig.storage(0);
@@ -68,8 +68,8 @@ class StorageFaultsTest {
       write(storage, appender);
       Path oldCopy = copyWhilePaused(rig, 2);
       write(storage, appender);
-      Manifest next = ClusterStorageTest.after(Rig.retry(storage.pointer()::latest));
-      Rig.retry(
+      Manifest next = ClusterStorageTest.after(StorageTestCluster.retry(storage.pointer()::latest));
+      StorageTestCluster.retry(
           () -> {
             storage.pointer().publish(next);
             return null;
@@ -81,7 +81,8 @@ class StorageFaultsTest {
       corruptBlobs(rig.node(0));
       rig.start(2, 3, 4);
       for (NodeConfig node : rig.cluster.nodes().subList(2, 5)) {
-        Rig.await("a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
+        StorageTestCluster.await(
+            "a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
       }
       assertThatThrownBy(rig.storage(2).pointer()::latest).isInstanceOf(IOException.class);
 
@@ -90,22 +91,22 @@ class StorageFaultsTest {
           .doesNotContain(rig.node(2).address().toString());
 
       rig.start(0, 1);
-      assertThat(Rig.retry(storage.pointer()::latest)).isEqualTo(next);
+      assertThat(StorageTestCluster.retry(storage.pointer()::latest)).isEqualTo(next);
       rig.awaitBookies(rig.cluster.nodes());
-      Rig.await("the refill", () -> client.health().allCopiesThere());
+      StorageTestCluster.await("the refill", () -> client.health().allCopiesThere());
       rig.kill(1);
       for (int other : new int[] {0, 2}) {
         long bookie = rig.pid(other, "bookie");
-        Rig.signal("STOP", bookie);
+        StorageTestCluster.signal("STOP", bookie);
         assertAllThere(storage);
-        Rig.signal("CONT", bookie);
+        StorageTestCluster.signal("CONT", bookie);
       }
     }
   }
 
   @Test
   void nodesLostOneAfterAnotherLoseNothing() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 5)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 5)) {
       rig.up(3);
       ClusterStorage client = rig.storage(0);
       IngestLog.Appender appender = client.log().appender();
@@ -117,13 +118,13 @@ class StorageFaultsTest {
       // All three first copies go, and with them every seed and founding voter.
       for (int lost = 0; lost < 3; lost++) {
         rig.kill(lost);
-        Address gone = rig.node(lost).address();
+        NodeAddress gone = rig.node(lost).address();
         write(survivor, survivor.log().appender());
         int left = 5 - lost;
-        Rig.await(
+        StorageTestCluster.await(
             "copies and voters without " + gone,
             () ->
-                !Ensemble.known(rig.node(5)).voters().contains(gone)
+                !VoterEnsemble.known(rig.node(5)).voters().contains(gone)
                     && survivor.health().voters().size() == left
                     && survivor.health().allCopiesThere());
       }
@@ -139,14 +140,14 @@ class StorageFaultsTest {
   /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */
   @Test
   void aLogEntryThatNoBookieHasIsFoundAndTheOthersAreRead() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
       ClusterStorage storage = rig.storage(0);
       IngestLog.Appender appender = storage.log().appender();
-      Rig.retry(() -> appender.append(batch("kept")).get());
+      StorageTestCluster.retry(() -> appender.append(batch("kept")).get());
       Path oldCopy = copyWhilePaused(rig, 0);
-      Rig.retry(() -> appender.append(batch("lost")).get());
-      Cut cut = Rig.retry(() -> storage.log().cut(Cut.EMPTY));
+      StorageTestCluster.retry(() -> appender.append(batch("lost")).get());
+      Cut cut = StorageTestCluster.retry(() -> storage.log().cut(Cut.EMPTY));
 
       rig.kill(0, 1, 2);
       for (NodeConfig node : rig.cluster.nodes()) {
@@ -154,7 +155,7 @@ class StorageFaultsTest {
       }
       Files.move(oldCopy.resolve("bookie"), rig.node(0).path("bookie"));
       rig.start(0, 1, 2);
-      Rig.await(
+      StorageTestCluster.await(
           "the bookies to report it",
           () ->
               storage.findUnreadable(Set.of(), Cut.EMPTY, cut).stream()
@@ -165,7 +166,8 @@ class StorageFaultsTest {
       // A node that goes down during a salvage may have an entry that the others lack.
       rig.kill(1);
       List<String> down = List.of(rig.node(1).address().toString());
-      assertThat(Rig.retry(() -> survivors(storage, cut, down))).containsExactly("kept");
+      assertThat(StorageTestCluster.retry(() -> survivors(storage, cut, down)))
+          .containsExactly("kept");
       assertThatThrownBy(() -> survivors(storage, cut, List.of()))
           .hasMessageContaining("may survive on the nodes " + down);
     }
@@ -190,15 +192,16 @@ class StorageFaultsTest {
   /** The new node's voter cannot start until a founder is lost: its port is taken. */
   @Test
   void aNodeCanBeLostBeforeANewVoterHasCaughtUp() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
       rig.plan(4);
       ClusterStorage storage = rig.storage(1);
       try (ServerSocket taken = new ServerSocket()) {
-        taken.bind(rig.node(3).address().socket(Port.VOTER_STATUS));
+        taken.bind(rig.node(3).address().socket(NodePort.VOTER_STATUS));
         rig.start(3);
-        Address added = rig.node(3).address();
-        Rig.await("its choice", () -> Ensemble.known(rig.node(1)).idOf(added).isPresent());
+        NodeAddress added = rig.node(3).address();
+        StorageTestCluster.await(
+            "its choice", () -> VoterEnsemble.known(rig.node(1)).idOf(added).isPresent());
         rig.awaitBookies(rig.cluster.nodes());
         rig.kill(0);
         write(storage, storage.log().appender());
@@ -209,7 +212,7 @@ class StorageFaultsTest {
 
   @Test
   void ingestGoesOnPastASilentBookieAndADrainedNodeCanGo() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
       ClusterStorage storage = rig.storage(0);
       IngestLog.Appender appender = storage.log().appender();
@@ -217,21 +220,22 @@ class StorageFaultsTest {
       rig.up(4);
 
       long bookie = rig.pid(1, "bookie");
-      Rig.signal("STOP", bookie);
+      StorageTestCluster.signal("STOP", bookie);
       write(storage, appender);
-      Rig.signal("KILL", bookie);
-      Rig.await(
+      StorageTestCluster.signal("KILL", bookie);
+      StorageTestCluster.await(
           "the supervisor to start the bookie again", () -> storage.health().allCopiesThere());
 
-      try (Drain drain = new Drain(rig.node(0), "node2")) {
+      try (NodeDrain drain = new NodeDrain(rig.node(0), "node2")) {
         drain.begin();
-        Rig.await("the drain", () -> drain.duties().isEmpty());
+        StorageTestCluster.await("the drain", () -> drain.duties().isEmpty());
       }
       assertThat(rig.node(3).path("logs/bookie.log")).content().contains("Taking rebuilt copies");
-      Rig.signal("KILL", rig.status(2).pid());
-      Rig.await("children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
-      Rig.signal("STOP", rig.pid(0, "bookie"));
-      Rig.signal("STOP", rig.pid(1, "bookie"));
+      StorageTestCluster.signal("KILL", rig.status(2).pid());
+      StorageTestCluster.await(
+          "children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
+      StorageTestCluster.signal("STOP", rig.pid(0, "bookie"));
+      StorageTestCluster.signal("STOP", rig.pid(1, "bookie"));
       assertAllThere(storage);
     }
   }
@@ -239,9 +243,10 @@ class StorageFaultsTest {
   /** Had the power failed, the bookie would have lost the entry that it had not synced. */
   @Test
   void aBlobIsNotConfirmedByABookieThatRestartedHalfWay() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
-      try (Ledgers ledgers = Rig.retry(() -> Ledgers.connect(rig.node(0)))) {
+      try (LedgerClient ledgers =
+          StorageTestCluster.retry(() -> LedgerClient.connect(rig.node(0)))) {
         Callable<WriteAdvHandle> begin =
             () -> {
               WriteAdvHandle blob =
@@ -252,11 +257,11 @@ class StorageFaultsTest {
               blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
               return blob;
             };
-        WriteAdvHandle interrupted = Rig.retry(begin);
+        WriteAdvHandle interrupted = StorageTestCluster.retry(begin);
         long bookie = rig.pid(1, "bookie");
-        Rig.signal("KILL", bookie);
-        Rig.await("the bookie to die", () -> ProcessHandle.of(bookie).isEmpty());
-        Rig.retry(() -> begin.call().force().get());
+        StorageTestCluster.signal("KILL", bookie);
+        StorageTestCluster.await("the bookie to die", () -> ProcessHandle.of(bookie).isEmpty());
+        StorageTestCluster.retry(() -> begin.call().force().get());
         assertThatThrownBy(interrupted.force()::get).isInstanceOf(ExecutionException.class);
       }
     }
@@ -265,11 +270,11 @@ class StorageFaultsTest {
   /** A leader that leaves names its successor, so there is no election. */
   @Test
   void aSpareJoinsTheVotersWhenTheirLeaderIsDrained() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(6);
       ClusterStorage storage = rig.storage(5);
       String leader =
-          Rig.retry(
+          StorageTestCluster.retry(
               () ->
                   Optional.ofNullable(storage.health().zookeeperLeader())
                       .orElseThrow(() -> new IOException("no leader")));
@@ -277,11 +282,12 @@ class StorageFaultsTest {
           rig.cluster.nodes().stream().map(node -> node.address().toString()).toList();
       List<String> others = nodes.stream().filter(node -> !node.equals(leader)).toList();
 
-      try (Drain drain = new Drain(rig.node(5), rig.node(nodes.indexOf(leader)).id())) {
+      try (NodeDrain drain = new NodeDrain(rig.node(5), rig.node(nodes.indexOf(leader)).id())) {
         drain.begin();
-        Rig.await("the drain", () -> drain.duties().isEmpty());
+        StorageTestCluster.await("the drain", () -> drain.duties().isEmpty());
       }
-      Rig.await("the other five to vote", () -> storage.health().voters().containsAll(others));
+      StorageTestCluster.await(
+          "the other five to vote", () -> storage.health().voters().containsAll(others));
     }
   }
 
@@ -289,7 +295,7 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aFullDiskSpoilsNoEntry() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
       ClusterStorage storage = rig.storage(0);
       IngestLog.Appender appender = storage.log().appender();
@@ -299,17 +305,18 @@ class StorageFaultsTest {
         byte[] noise = new byte[600_000];
         new Random(i).nextBytes(noise);
         String id = Base64.getEncoder().encodeToString(noise);
-        Rig.retry(() -> appender.append(batch(id)).get());
+        StorageTestCluster.retry(() -> appender.append(batch(id)).get());
         acknowledged.add(id);
       }
       long bookie = rig.pid(0, "bookie");
       assertThat(limitFileSize(bookie, "1000000").waitFor()).isZero();
-      Rig.signal("STOP", rig.pid(1, "bookie"));
-      Rig.signal("STOP", rig.pid(2, "bookie"));
+      StorageTestCluster.signal("STOP", rig.pid(1, "bookie"));
+      StorageTestCluster.signal("STOP", rig.pid(2, "bookie"));
 
-      Rig.await("a write that fails", () -> entryLogBytes(rig.node(0)) >= 1_000_000);
+      StorageTestCluster.await("a write that fails", () -> entryLogBytes(rig.node(0)) >= 1_000_000);
       limitFileSize(bookie, "unlimited").waitFor();
-      Rig.await("the entries to move", () -> entryLogBytes(rig.node(0)) >= 1_800_000);
+      StorageTestCluster.await(
+          "the entries to move", () -> entryLogBytes(rig.node(0)) >= 1_800_000);
       assertAllThere(storage);
     }
   }
@@ -318,14 +325,14 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aVoterThatCannotWriteItsLogStartsAgainFromItsDisk() throws Exception {
-    try (Rig rig = new Rig(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
       rig.up(3);
       ClusterStorage storage = rig.storage(0);
       long voter = rig.pid(1, "voter");
       assertThat(limitFileSize(voter, "1").waitFor()).isZero();
       write(storage, storage.log().appender());
 
-      Rig.await("the voter to end", () -> ProcessHandle.of(voter).isEmpty());
+      StorageTestCluster.await("the voter to end", () -> ProcessHandle.of(voter).isEmpty());
       rig.awaitVoters(3);
       assertAllThere(storage);
     }
@@ -334,23 +341,23 @@ class StorageFaultsTest {
   private void write(Storage storage, IngestLog.Appender appender) throws Exception {
     for (int i = 0; i < 3; i++) {
       String id = "m" + acknowledged.size();
-      Rig.retry(() -> appender.append(batch(id)).get());
+      StorageTestCluster.retry(() -> appender.append(batch(id)).get());
       acknowledged.add(id);
       byte[] noise = new byte[600_000];
       new Random(acknowledged.size()).nextBytes(noise);
       String text = new String(noise, ISO_8859_1);
       Path file = Files.write(dir.resolve("blob"), noise);
-      blobs.put(Rig.retry(() -> storage.blobs().put(file, 1)), text);
+      blobs.put(StorageTestCluster.retry(() -> storage.blobs().put(file, 1)), text);
     }
   }
 
   private void assertAllThere(Storage storage) throws Exception {
-    Cut cut = Rig.retry(() -> storage.log().cut(Cut.EMPTY));
-    assertThat(Rig.retry(() -> idsBetween(storage.log(), Cut.EMPTY, cut)))
+    Cut cut = StorageTestCluster.retry(() -> storage.log().cut(Cut.EMPTY));
+    assertThat(StorageTestCluster.retry(() -> idsBetween(storage.log(), Cut.EMPTY, cut)))
         .containsAll(acknowledged);
     for (var blob : blobs.entrySet()) {
       Path file = dir.resolve("fetched");
-      Rig.retry(
+      StorageTestCluster.retry(
           () -> {
             storage.blobs().fetch(blob.getKey(), file);
             return null;
@@ -362,12 +369,12 @@ class StorageFaultsTest {
   }
 
   /** A snapshot of a running node's disk: no restart lies between it and the later writes. */
-  private Path copyWhilePaused(Rig rig, int node) throws Exception {
+  private Path copyWhilePaused(StorageTestCluster rig, int node) throws Exception {
     long group = -rig.status(node).pid();
     Path copy = dir.resolve("old");
-    Rig.signal("STOP", group);
+    StorageTestCluster.signal("STOP", group);
     new ProcessBuilder("cp", "-a", rig.node(node).dir(), copy.toString()).start().waitFor();
-    Rig.signal("CONT", group);
+    StorageTestCluster.signal("CONT", group);
     return copy;
   }
 
@@ -406,7 +413,7 @@ class StorageFaultsTest {
 
   private static String lastLogLine(NodeConfig node) throws IOException {
     return Files.readAllLines(node.path("logs/voter.log")).stream()
-        .filter(line -> line.contains("CautiousPeer"))
+        .filter(line -> line.contains("RecoveringQuorumPeer"))
         .reduce("", (earlier, later) -> later);
   }
 }

@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import coref.cluster.config.DurableFiles;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
-import coref.cluster.patches.zookeeper.CautiousPeer;
+import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -54,7 +54,7 @@ class VoterFaultsTest {
 
   @Test
   void aFounderCanBeLostBeforeAnotherHasCaughtUp() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       voters.awaitAny(voter -> voter.leader() != VoterStatus.NOBODY);
       voters.pause(1);
       voters.awaitServing(2, 3);
@@ -72,7 +72,7 @@ class VoterFaultsTest {
    */
   @Test
   void restartedVotersWaitForTheLastUntilItIsDeclaredLost() throws Exception {
-    try (Voters voters = new Voters(dir, 5)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 5)) {
       voters.awaitServing(1, 2, 3, 4, 5);
       voters.kill(1, 2);
       voters.pause(3);
@@ -92,7 +92,8 @@ class VoterFaultsTest {
       }
       for (int id : voters.others(5)) {
         Path log = voters.node(id).path("logs/voter.log");
-        Rig.await("the wait", () -> Files.readString(log).contains("Those on [" + awaited + "]"));
+        StorageTestCluster.await(
+            "the wait", () -> Files.readString(log).contains("Those on [" + awaited + "]"));
       }
       voters.start(5);
       voters.awaitServing(1, 2, 3, 4, 5);
@@ -112,7 +113,7 @@ class VoterFaultsTest {
    */
   @Test
   void aLeaderDoesNotPassOnTheGapInItsLog() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       ZooKeeper session = voters.session(2);
       awaitLoggedByAll(voters, session);
       for (int id : voters.others(3)) {
@@ -146,7 +147,7 @@ class VoterFaultsTest {
 
   @Test
   void aVoterWhoseTreeDiffersFromTheOthersEndsAndCopiesTheirs() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       ZooKeeper session = voters.session(2);
       create(session, "/kept", 0);
       restartAll(
@@ -165,7 +166,7 @@ class VoterFaultsTest {
   /** The others have restarted too, and so wait to hear from it. */
   @Test
   void aVoterThatCannotLoadItsFilesDoesNotKeepTheOthersWaiting() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       ZooKeeper session = voters.session(2);
       create(session, "/kept", 0);
       awaitLoggedByAll(voters, session);
@@ -174,7 +175,7 @@ class VoterFaultsTest {
       voters.start(2);
       voters.start(3);
 
-      Rig.await(
+      StorageTestCluster.await(
           "voter 1 to serve",
           () -> {
             if (!voters.runs(1)) {
@@ -190,7 +191,7 @@ class VoterFaultsTest {
   /** Of voters that are level, the one with the highest id would be elected. */
   @Test
   void aVoterWhoseTreeDiffersFromItsOwnLogDoesNotLead() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       ZooKeeper session = voters.session(2);
       create(session, "/kept", 0);
       restartAll(voters, session, 3, (tree, last) -> tree.deleteNode("/kept", last));
@@ -207,7 +208,7 @@ class VoterFaultsTest {
    */
   @Test
   void aLeaderThatHearsNoFollowerListsNoLedgersForABookie() throws Exception {
-    try (Voters voters = new Voters(dir, 3)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
       voters.awaitServing(1, 2, 3);
       int leader = voters.awaitAny(VoterStatus::leads);
       ZooKeeper session = voters.session(leader);
@@ -225,16 +226,16 @@ class VoterFaultsTest {
   /** ZooKeeper would wait 7 s for the login, and admit no follower meanwhile. */
   @Test
   void aLeaderHangsUpOnASilentLoginAndCanResign() throws Exception {
-    try (Voters voters = new Voters(dir, 3, Resigning.class)) {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3, ResigningVoterMain.class)) {
       voters.awaitServing(1, 2, 3);
       int leader = voters.awaitAny(VoterStatus::leads);
       try (Socket silent = new Socket()) {
-        silent.connect(voters.node(leader).address().socket(Port.VOTER_QUORUM));
+        silent.connect(voters.node(leader).address().socket(NodePort.VOTER_QUORUM));
         silent.setSoTimeout(6_500);
         silent.getInputStream().readAllBytes();
       }
 
-      Files.createFile(voters.node(leader).path(Resigning.SIGNAL));
+      Files.createFile(voters.node(leader).path(ResigningVoterMain.SIGNAL));
       voters.awaitAny(voter -> voter.leads() && voter.id() != leader);
       assertThat(voters.node(leader).path("logs/voter.log"))
           .content()
@@ -243,7 +244,7 @@ class VoterFaultsTest {
   }
 
   /** A voter that resigns once a file appears, as it does by itself on a bad network. */
-  static final class Resigning {
+  static final class ResigningVoterMain {
     static final String SIGNAL = "resign";
 
     public static void main(String[] args) throws Exception {
@@ -252,8 +253,8 @@ class VoterFaultsTest {
             while (!Files.exists(Path.of(args[0], SIGNAL))) {
               Thread.sleep(100);
             }
-            Iterables.filter(Thread.getAllStackTraces().keySet(), CautiousPeer.class)
-                .forEach(CautiousPeer::resign);
+            Iterables.filter(Thread.getAllStackTraces().keySet(), RecoveringQuorumPeer.class)
+                .forEach(RecoveringQuorumPeer::resign);
             return null;
           };
       new Thread(new FutureTask<>(resign)).start();
@@ -262,9 +263,9 @@ class VoterFaultsTest {
   }
 
   private static void create(ZooKeeper session, String znode, int bytes) throws Exception {
-    Rig.retry(
+    StorageTestCluster.retry(
         () ->
-            ZooKeepers.call(
+            ZooKeeperClients.call(
                 () -> {
                   try {
                     return session.create(znode, new byte[bytes], OPEN_ACL_UNSAFE, PERSISTENT);
@@ -275,7 +276,8 @@ class VoterFaultsTest {
   }
 
   private static boolean has(ZooKeeper session, String znode) throws Exception {
-    return Rig.retry(() -> ZooKeepers.call(() -> session.exists(znode, false) != null));
+    return StorageTestCluster.retry(
+        () -> ZooKeeperClients.call(() -> session.exists(znode, false) != null));
   }
 
   private static void transact(ZooKeeper session, int times) {
@@ -285,13 +287,14 @@ class VoterFaultsTest {
         .forEach(CompletableFuture::join);
   }
 
-  private static void awaitLoggedByAll(Voters voters, ZooKeeper session) throws Exception {
+  private static void awaitLoggedByAll(VoterTestCluster voters, ZooKeeper session)
+      throws Exception {
     voters.awaitServing(1, 2, 3);
     String marker = "/" + UUID.randomUUID();
     create(session, marker, 0);
     for (int id = 1; id <= 3; id++) {
       Path data = folder(voters, id).resolve("version-2");
-      Rig.await("the log in " + data, () -> anyFileHolds(data, marker));
+      StorageTestCluster.await("the log in " + data, () -> anyFileHolds(data, marker));
     }
   }
 
@@ -306,13 +309,13 @@ class VoterFaultsTest {
     }
   }
 
-  private interface Damage {
+  private interface DiskDamage {
     void apply(DataTree tree, long lastZxid) throws KeeperException;
   }
 
   /** One of them starts from a snapshot with the right last transaction and a damaged tree. */
-  private static void restartAll(Voters voters, ZooKeeper session, int wrong, Damage damage)
-      throws Exception {
+  private static void restartAll(
+      VoterTestCluster voters, ZooKeeper session, int wrong, DiskDamage damage) throws Exception {
     awaitLoggedByAll(voters, session);
     for (int id = 1; id <= 3; id++) {
       voters.kill(id);
@@ -329,9 +332,9 @@ class VoterFaultsTest {
     }
   }
 
-  private static void assertEndsAndIsRepaired(Voters voters, ZooKeeper session, int wrong)
+  private static void assertEndsAndIsRepaired(VoterTestCluster voters, ZooKeeper session, int wrong)
       throws Exception {
-    Rig.await(
+    StorageTestCluster.await(
         "voter " + wrong + " to end",
         () -> {
           if (voters.runs(wrong)) {
@@ -346,7 +349,7 @@ class VoterFaultsTest {
     assertThat(Arrays.stream(voters.others(wrong))).allMatch(voters::runs);
   }
 
-  private static Path folder(Voters voters, int id) {
+  private static Path folder(VoterTestCluster voters, int id) {
     return voters.node(id).path("voter/" + id);
   }
 }

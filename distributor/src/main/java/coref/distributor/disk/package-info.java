@@ -1,5 +1,6 @@
 /**
- * Keeps the disks from filling up. {@link Rations} shares out the free space between new mentions,
- * compaction and refits, and {@link Collector} deletes what no retained snapshot needs.
+ * Keeps the disks from filling up. {@link DiskBudget} shares out the free space between new
+ * mentions, compaction and refits, and {@link GarbageCollector} deletes what no retained snapshot
+ * needs.
  */
 package coref.distributor.disk;

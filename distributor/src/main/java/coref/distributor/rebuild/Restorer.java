@@ -1,24 +1,24 @@
 package coref.distributor.rebuild;
 
-import coref.inference.context.OverflowException;
-import coref.inference.context.Settings;
-import coref.inference.dataflow.Pipeline;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Resolution;
-import coref.inference.stages.rebuild.Import;
-import coref.inference.stages.rebuild.Rebuild;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.schema.ResolutionState;
+import coref.inference.stages.rebuild.BodyImporter;
+import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.BadInputException;
-import coref.store.export.Claim;
 import coref.store.export.ExportFile;
-import coref.store.restore.Chunk;
-import coref.store.restore.Submission;
-import coref.store.snapshot.Format;
+import coref.store.export.SnapshotClaim;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.StagedChunk;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.Site;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class Restorer {
   private static final Logger LOG = LoggerFactory.getLogger(Restorer.class);
 
   /** About so many ordinary mentions are in a chunk. */
-  private static final int CHUNK_MENTIONS = Chunk.TARGET_BYTES / 256;
+  private static final int CHUNK_MENTIONS = StagedChunk.TARGET_BYTES / 256;
 
   /** The uploaded lines are not the snapshot that they were said to be. No retry can mend that. */
   static final class InconsistentExportException extends IOException {
@@ -44,40 +44,40 @@ final class Restorer {
     }
   }
 
-  private final Site site;
-  private final Settings settings;
-  private final List<Submission> slices;
+  private final TaskEnvironment site;
+  private final InferenceSettings settings;
+  private final List<RestoreSubmission> slices;
   private final Manifest empty;
   private final long epoch;
-  private final RebuildPasses passes;
+  private final RebuildPassExecutor passes;
   private long lastTicket;
 
   Restorer(
-      Site site,
+      TaskEnvironment site,
       EpochWorkers.Factory workers,
-      Settings settings,
+      InferenceSettings settings,
       Manifest empty,
-      List<Submission> slices) {
+      List<RestoreSubmission> slices) {
     this.site = site;
     this.settings = settings;
     this.slices = slices;
     this.empty = empty;
-    long above = slices.stream().mapToLong(Submission::above).max().orElseThrow();
+    long above = slices.stream().mapToLong(RestoreSubmission::above).max().orElseThrow();
     this.epoch = Math.max(empty.epoch(), Math.max(claim().epoch(), above)) + 1;
     Manifest base =
         new Manifest(
             epoch - 1,
             empty.publishedAt(),
             empty.cut(),
-            Resolution.EMPTY,
+            ResolutionState.EMPTY,
             empty.refitRequests(),
             empty.stacks(),
             empty.report(),
             Provenance.NEW);
-    this.passes = new RebuildPasses(site, workers, settings, base);
+    this.passes = new RebuildPassExecutor(site, workers, settings, base);
   }
 
-  private Claim claim() {
+  private SnapshotClaim claim() {
     return slices.get(0).snapshot();
   }
 
@@ -89,10 +89,12 @@ final class Restorer {
     for (ExportFile kind : ExportFile.values()) {
       load(kind);
     }
-    Resolution restored;
+    ResolutionState restored;
     try {
-      restored = new Rebuild(passes.models(), settings, passes).run(Resolution.EMPTY, model);
-    } catch (Rebuild.IncompleteRecordException e) {
+      restored =
+          new DerivedTableRebuild(passes.models(), settings, passes)
+              .run(ResolutionState.EMPTY, model);
+    } catch (DerivedTableRebuild.IncompleteRecordException e) {
       throw new InconsistentExportException(e.getMessage());
     }
     if (restored.mentions() != claim().mentions() || restored.entities() != claim().entities()) {
@@ -104,13 +106,14 @@ final class Restorer {
                   restored.mentions(),
                   restored.entities()));
     }
-    Provenance.Restore restore = new Provenance.Restore(export, empty.epoch(), epoch, lastTicket);
-    return passes.result(restored, new Provenance(Format.CURRENT, restore));
+    Provenance.RestoreInfo restore =
+        new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket);
+    return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore));
   }
 
   /** Null if this build cannot read it, and has to fit one. */
   private Model exportedModel() throws IOException {
-    Optional<Chunk> chunk = chunks(Chunk.MODEL).stream().findFirst();
+    Optional<StagedChunk> chunk = chunks(StagedChunk.MODEL).stream().findFirst();
     byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(site.storage().blobs());
     try {
       return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
@@ -119,7 +122,7 @@ final class Restorer {
     }
   }
 
-  private List<Chunk> chunks(String kind) {
+  private List<StagedChunk> chunks(String kind) {
     return slices.stream()
         .flatMap(slice -> slice.chunks().stream())
         .filter(chunk -> chunk.kind().equals(kind))
@@ -130,45 +133,45 @@ final class Restorer {
   private void load(ExportFile kind) throws IOException {
     int shards = kind == ExportFile.DECISIONS ? 1 : empty.sharding().shards();
     int atOnce = (int) Math.max(1, settings.sliceMentions() * shards / CHUNK_MENTIONS);
-    Deque<List<Chunk>> groups = new ArrayDeque<>(groupsOf(chunks(kind.label()), atOnce));
+    Deque<List<StagedChunk>> groups = new ArrayDeque<>(groupsOf(chunks(kind.label()), atOnce));
     while (!groups.isEmpty()) {
-      List<Chunk> group = groups.pop();
+      List<StagedChunk> group = groups.pop();
       try {
         note(passes.run(/* bounded= */ group.size() > 1, workers -> load(workers, kind, group)));
-      } catch (OverflowException e) {
+      } catch (ShardOverflowException e) {
 
         groupsOf(group, (group.size() + 1) / 2).forEach(groups::push);
       }
     }
   }
 
-  private static List<List<Chunk>> groupsOf(List<Chunk> chunks, int size) {
-    List<List<Chunk>> groups = new ArrayList<>();
+  private static List<List<StagedChunk>> groupsOf(List<StagedChunk> chunks, int size) {
+    List<List<StagedChunk>> groups = new ArrayList<>();
     for (int from = 0; from < chunks.size(); from += size) {
       groups.add(List.copyOf(chunks.subList(from, Math.min(chunks.size(), from + size))));
     }
     return groups;
   }
 
-  private Tally load(Pipeline workers, ExportFile kind, List<Chunk> chunks) {
-    Import bodies = new Import(workers, settings);
-    StagedChunks staged = new StagedChunks(chunks);
+  private Counters load(FusingWorkers workers, ExportFile kind, List<StagedChunk> chunks) {
+    BodyImporter bodies = new BodyImporter(workers, settings);
+    StagedChunkInput staged = new StagedChunkInput(chunks);
     switch (kind) {
       case MENTIONS -> bodies.mentions(staged);
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE -> {
-        workers.run(new ImportRows.SendRows(kind, staged));
-        return workers.run(new ImportRows.StoreRows());
+        workers.run(new RowImporter.SendRowsStage(kind, staged));
+        return workers.run(new RowImporter.StoreRowsStage());
       }
     }
-    return new Tally();
+    return new Counters();
   }
 
-  private void note(Tally stored) throws InconsistentExportException {
-    if (stored.get(ImportRows.BAD_ASSIGNMENTS) > 0) {
+  private void note(Counters stored) throws InconsistentExportException {
+    if (stored.get(RowImporter.BAD_ASSIGNMENTS) > 0) {
       throw new InconsistentExportException(
-          stored.get(ImportRows.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
+          stored.get(RowImporter.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
     }
     for (byte[] ticket : stored.notes()) {
       lastTicket = Math.max(lastTicket, new ByteReader(ticket).varint());

@@ -2,28 +2,28 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
-import coref.inference.context.Settings;
-import coref.inference.dataflow.Mail;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.inference.schema.LossList;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.store.compaction.SurvivingRows;
+import coref.store.compaction.SurvivingRowRewriter;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
-import coref.store.snapshot.Damage;
-import coref.store.snapshot.Damage.Kind;
-import coref.store.snapshot.Family;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.DataLoss.Kind;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
-import coref.store.snapshot.Stacks;
+import coref.store.snapshot.SegmentStacks;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
-import coref.store.worker.Site;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -48,12 +48,16 @@ import org.slf4j.LoggerFactory;
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
 
-  private final Site site;
+  private final TaskEnvironment site;
   private final EpochWorkers.Factory workers;
-  private final Settings settings;
-  private final Rebuilder rebuilder;
+  private final InferenceSettings settings;
+  private final SnapshotRebuilder rebuilder;
 
-  public Salvager(Site site, EpochWorkers.Factory workers, Settings settings, Rebuilder rebuilder) {
+  public Salvager(
+      TaskEnvironment site,
+      EpochWorkers.Factory workers,
+      InferenceSettings settings,
+      SnapshotRebuilder rebuilder) {
     this.site = site;
     this.workers = workers;
     this.settings = settings;
@@ -61,24 +65,24 @@ public final class Salvager {
   }
 
   /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
-  public Manifest salvage(Manifest published, Damage damage) throws IOException {
+  public Manifest salvage(Manifest published, DataLoss damage) throws IOException {
     // An upload that waits would be dropped once the log's survivors are published.
-    Optional<Rebuilder.Job> restore =
+    Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
     return withoutLosses(restore.isEmpty() ? published : restore.get().run(), damage);
   }
 
-  private Manifest withoutLosses(Manifest published, Damage damage) throws IOException {
+  private Manifest withoutLosses(Manifest published, DataLoss damage) throws IOException {
     LOG.warn("epoch {}: going on without {}", published.epoch() + 1, damage.ledgers());
     Set<Long> lostBlobs =
         damage.ledgers().stream()
             .filter(ledger -> ledger.kind() != Kind.LOG)
-            .map(Damage.Ledger::id)
+            .map(DataLoss.LostLedger::id)
             .collect(toSet());
     if (damage.irreplaceable().isEmpty()) {
       return rebuilder.rebuild(published, lostBlobs::contains);
     }
-    Tally parts = new Tally();
+    Counters parts = new Counters();
     Manifest base = published;
     if (damage.count(Kind.RECORD) > 0) {
       base = repairRecord(base, lostBlobs, parts);
@@ -86,13 +90,13 @@ public final class Salvager {
     if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
       base = rebuilder.rebuild(base, lostBlobs::contains);
     }
-    Resolution resolution = base.resolution();
+    ResolutionState resolution = base.resolution();
 
     LossList ledgers = new LossList();
     Cut cut = site.storage().log().cut(published.cut());
-    SortedMap<Long, Cut.Position> taken = new TreeMap<>(published.cut().streams());
+    SortedMap<Long, Cut.StreamPosition> taken = new TreeMap<>(published.cut().streams());
     long unpublished = 0;
-    for (Damage.Ledger ledger : damage.irreplaceable()) {
+    for (DataLoss.LostLedger ledger : damage.irreplaceable()) {
       if (ledger.kind() == Kind.LOG) {
         long gone = appendSurvivors(ledger, published.cut(), cut);
         taken.put(ledger.id(), cut.of(ledger.id()));
@@ -102,13 +106,13 @@ public final class Salvager {
         ledgers.add("segment", ledger.id(), ledger.shard());
       }
     }
-    Tally list = new Tally();
+    Counters list = new Counters();
     ledgers.addTo(list);
     list.add(parts);
 
-    Resolution before = published.resolution();
-    Provenance.Salvage salvage =
-        new Provenance.Salvage(
+    ResolutionState before = published.resolution();
+    Provenance.SalvageInfo salvage =
+        new Provenance.SalvageInfo(
             published.epoch() + 1,
             store(list.notes(), published.epoch() + 1),
             unpublished,
@@ -126,10 +130,11 @@ public final class Salvager {
   }
 
   /** Returns how many of the stream's waiting mentions did not survive. */
-  private long appendSurvivors(Damage.Ledger ledger, Cut published, Cut cut) throws IOException {
+  private long appendSurvivors(DataLoss.LostLedger ledger, Cut published, Cut cut)
+      throws IOException {
     long stream = ledger.id();
-    Cut.Position from = published.of(stream);
-    Cut.Position to = cut.of(stream);
+    Cut.StreamPosition from = published.of(stream);
+    Cut.StreamPosition to = cut.of(stream);
     long[] gone = {to.mentions() - from.mentions()};
     try (IngestLog.Appender appender = site.storage().log().appender()) {
       site.storage()
@@ -147,18 +152,18 @@ public final class Salvager {
     return gone[0];
   }
 
-  private Manifest repairRecord(Manifest published, Set<Long> lost, Tally listParts)
+  private Manifest repairRecord(Manifest published, Set<Long> lost, Counters listParts)
       throws IOException {
     Map<Integer, List<Segment>> damaged = new TreeMap<>();
     List<List<Segment>> stacks = new ArrayList<>();
     for (List<Segment> stack : published.segments()) {
       // With one of its segments lost, a family may give rows that are out of date.
-      Set<Family> broken =
+      Set<TableFamily> broken =
           stack.stream()
               .filter(it -> lost.contains(it.blob()))
               .map(Segment::family)
               .collect(toSet());
-      if (broken.contains(Family.RECORD)) {
+      if (broken.contains(TableFamily.RECORD)) {
         damaged.put(stacks.size(), Segment.recordOf(stack));
       }
       stacks.add(stack.stream().filter(it -> !broken.contains(it.family())).toList());
@@ -167,7 +172,7 @@ public final class Salvager {
     Manifest readable = withStacks(published, stacks);
     List<byte[]> rewritten;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
-      rewritten = running.run(new RewriteRecord(published.epoch() + 1, damaged, lost)).notes();
+      rewritten = running.run(new RewriteRecordStage(published.epoch() + 1, damaged, lost)).notes();
     }
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
@@ -180,7 +185,8 @@ public final class Salvager {
                 })
             .toList();
 
-    RebuildPasses passes = new RebuildPasses(site, workers, settings, withStacks(published, whole));
+    RebuildPassExecutor passes =
+        new RebuildPassExecutor(site, workers, settings, withStacks(published, whole));
     listParts.add(
         passes.run(new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()))::run));
     return passes.result(published.resolution(), published.provenance());
@@ -193,7 +199,7 @@ public final class Salvager {
         base.cut(),
         base.resolution(),
         base.refitRequests(),
-        new Stacks(stacks),
+        new SegmentStacks(stacks),
         base.report(),
         base.provenance());
   }
@@ -213,16 +219,21 @@ public final class Salvager {
   }
 
   /** Each shard notes the segments that replace its damaged record, or none. */
-  private record RewriteRecord(long epoch, Map<Integer, List<Segment>> damaged, Set<Long> lost)
+  private record RewriteRecordStage(long epoch, Map<Integer, List<Segment>> damaged, Set<Long> lost)
       implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       List<Segment> record = damaged.getOrDefault(shard.index(), List.of());
       ByteWriter note = new ByteWriter();
       try {
         Segment.write(
-            SurvivingRows.rewrite(
-                record, lost, Site.current().segments(), epoch, shard.sharding(), shard.index()),
+            SurvivingRowRewriter.rewrite(
+                record,
+                lost,
+                TaskEnvironment.current().segments(),
+                epoch,
+                shard.sharding(),
+                shard.index()),
             note);
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -1,19 +1,19 @@
 package coref.inference.batch;
 
-import coref.inference.Distributor;
-import coref.inference.context.Models;
-import coref.inference.context.Settings;
+import coref.inference.EpochResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
 import coref.inference.dataflow.BatchWorkers;
-import coref.inference.dataflow.Pipeline;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
-import coref.inference.schema.Lookup;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Resolution.Slice;
-import coref.inference.schema.Tables;
-import coref.inference.stages.admission.Source;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.idle.IdleSearch;
 import coref.model.Model;
 import java.util.ArrayList;
@@ -28,31 +28,32 @@ import java.util.function.UnaryOperator;
  * the mentions, the settings and the number of shards, and not on where the stages run.
  */
 public class BatchJob {
-  private static final Source NOTHING = (part, parts, consumer) -> {};
+  private static final MentionInput NOTHING = (part, parts, consumer) -> {};
 
   private final BatchWorkers workers;
-  private final Models models;
-  private final Settings settings;
+  private final ModelStore models;
+  private final InferenceSettings settings;
   private final Model model;
-  private final Tally totals = new Tally();
-  private final List<Tally> rounds = new ArrayList<>();
-  private Distributor distributor;
+  private final Counters totals = new Counters();
+  private final List<Counters> rounds = new ArrayList<>();
+  private EpochResolver distributor;
   private UnaryOperator<Stage> interceptor = stage -> stage;
-  private Resolution resolution = Resolution.EMPTY;
+  private ResolutionState resolution = ResolutionState.EMPTY;
 
   /** With a null model, one is fitted. */
-  public BatchJob(BatchWorkers workers, Models models, Settings settings, Model model) {
+  public BatchJob(
+      BatchWorkers workers, ModelStore models, InferenceSettings settings, Model model) {
     this.workers = workers;
     this.models = models;
     this.settings = settings;
     this.model = model;
     // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
-    distributor = new Distributor(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
+    distributor = new EpochResolver(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
   }
 
   /** Applies the limits on entities that a service with this budget for a task would have. */
   public void limitTaskBytes(long taskBytes) {
-    distributor = new Distributor(models, settings.withTaskBytes(taskBytes), model);
+    distributor = new EpochResolver(models, settings.withTaskBytes(taskBytes), model);
   }
 
   /** Tells the observer of each stage as it begins. */
@@ -70,7 +71,7 @@ public class BatchJob {
   }
 
   /** Takes up the mentions, and goes on until the search has settled. */
-  public Resolution resolve(Source source) {
+  public ResolutionState resolve(MentionInput source) {
     advance(source, false);
     while (!resolution.settled()) {
       advance();
@@ -79,17 +80,17 @@ public class BatchJob {
   }
 
   /** One epoch without new mentions. */
-  public Resolution advance() {
+  public ResolutionState advance() {
     return advance(NOTHING, false);
   }
 
   /** One epoch. */
-  public Resolution advance(Source source, boolean refit) {
+  public ResolutionState advance(MentionInput source, boolean refit) {
     return epoch(pipeline -> distributor.advance(pipeline, resolution, source, refit));
   }
 
   /** One pass of the {@link IdleSearch}, in so many epochs. */
-  public Resolution searchAgain(long pass, int slices) {
+  public ResolutionState searchAgain(long pass, int slices) {
     for (int index = 0; index < slices; index++) {
       Slice slice = new Slice(index, slices);
       epoch(pipeline -> IdleSearch.run(pipeline, models, settings, resolution, pass, slice));
@@ -97,7 +98,7 @@ public class BatchJob {
     return resolution;
   }
 
-  private Resolution epoch(Function<Pipeline, Distributor.Outcome> stages) {
+  private ResolutionState epoch(Function<FusingWorkers, EpochResolver.Result> stages) {
     Workers observed =
         new Workers() {
           @Override
@@ -106,12 +107,12 @@ public class BatchJob {
           }
 
           @Override
-          public Tally run(Stage stage) {
+          public Counters run(Stage stage) {
             return workers.run(interceptor.apply(stage));
           }
         };
-    Pipeline pipeline = new Pipeline(observed);
-    Distributor.Outcome outcome = stages.apply(pipeline);
+    FusingWorkers pipeline = new FusingWorkers(observed);
+    EpochResolver.Result outcome = stages.apply(pipeline);
     pipeline.flush();
     workers.endEpoch();
     totals.add(outcome.totals());
@@ -120,7 +121,7 @@ public class BatchJob {
     return resolution;
   }
 
-  public Resolution resolution() {
+  public ResolutionState resolution() {
     return resolution;
   }
 
@@ -129,27 +130,27 @@ public class BatchJob {
   }
 
   /** The counts of all epochs so far. */
-  public Tally totals() {
+  public Counters totals() {
     return totals;
   }
 
-  public List<Tally> rounds() {
+  public List<Counters> rounds() {
     return rounds;
   }
 
   /** The entities likeliest to have swallowed others, the worst first. */
-  public List<Suspect> suspects(int limit) {
-    return SuspectSearch.run(workers, models, resolution, limit);
+  public List<SuspectedFalseMerge> suspects(int limit) {
+    return FalseMergeDetector.run(workers, models, resolution, limit);
   }
 
   /** Gives the id and the entity of each mention on one shard. */
-  public static void forEachAssignment(Lookup shard, ObjLongConsumer<String> consumer) {
+  public static void forEachAssignment(ShardLookup shard, ObjLongConsumer<String> consumer) {
     shard
         .rows()
         .scan(
-            Tables.MENTIONS,
+            InferenceTables.MENTIONS,
             (handle, row) -> {
-              consumer.accept(Lookup.idOf(row), shard.assignment(handle).entity());
+              consumer.accept(ShardLookup.idOf(row), shard.assignment(handle).entity());
               return true;
             });
   }

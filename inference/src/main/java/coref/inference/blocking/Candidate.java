@@ -1,6 +1,6 @@
 package coref.inference.blocking;
 
-import coref.model.factors.Signature;
+import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -30,8 +30,8 @@ public final class Candidate {
   private static final double ENOUGH = 0.3;
 
   /**
-   * The votes that a candidate needs for each mismatch of {@link Signature}s: more than that of a
-   * key that five entities hold.
+   * The votes that a candidate needs for each mismatch of {@link EntitySignature}s: more than that
+   * of a key that five entities hold.
    */
   private static final double VOTES_PER_MISMATCH = 0.45;
 
@@ -50,7 +50,7 @@ public final class Candidate {
   }
 
   /** The best few of one entity's pairs, the best first. */
-  public static List<Candidate> best(List<Pair> pairs) {
+  public static List<Candidate> best(List<CandidatePairs> pairs) {
     pairs.sort(
         (one, other) ->
             one.holders() == other.holders()
@@ -58,7 +58,7 @@ public final class Candidate {
                 : Long.compare(one.holders(), other.holders()));
     Long2ObjectMap<Candidate> all = new Long2ObjectLinkedOpenHashMap<>(32);
     double most = 0;
-    for (Pair pair : pairs) {
+    for (CandidatePairs pair : pairs) {
       double vote = 1 / Math.sqrt((double) pair.holders());
       for (int i = 0; i < pair.candidates().length; i++) {
         Candidate candidate = all.computeIfAbsent(pair.candidates()[i], Candidate::new);

@@ -1,5 +1,6 @@
 /**
  * The blocking index, which lists the entities that have each blocking key. Entities keep it up to
- * date through {@link Postings}, and those that share a key become each other's {@link Candidate}.
+ * date through {@link BlockingKeyUpdates}, and those that share a key become each other's {@link
+ * Candidate}.
  */
 package coref.inference.blocking;

@@ -9,7 +9,7 @@ public final class MemoryBudget {
   private long held;
 
   /** Stops a task that holds more than its limit. */
-  public static final class ExceededException extends RuntimeException {
+  public static final class BudgetExceededException extends RuntimeException {
     private static final long serialVersionUID = 1L;
   }
 
@@ -18,11 +18,11 @@ public final class MemoryBudget {
     limit = bytes;
   }
 
-  /** Counts the bytes in. Throws {@link ExceededException} if that is over the limit. */
+  /** Counts the bytes in. Throws {@link BudgetExceededException} if that is over the limit. */
   public void reserve(long bytes) {
     held += bytes;
     if (held > limit) {
-      throw new ExceededException();
+      throw new BudgetExceededException();
     }
   }
 

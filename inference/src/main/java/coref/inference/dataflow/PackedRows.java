@@ -13,7 +13,7 @@ final class PackedRows {
   private static final int LARGEST_CHUNK = 1 << OFFSET_BITS;
 
   /** A place is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk. */
-  private final SortedPlaces places = new SortedPlaces();
+  private final SortedRowIndex places = new SortedRowIndex();
 
   private List<byte[]> chunks = new ArrayList<>();
   private int open = -1;
@@ -31,10 +31,10 @@ final class PackedRows {
   }
 
   void delete(long key) {
-    release(places.put(key, SortedPlaces.NONE));
+    release(places.put(key, SortedRowIndex.NONE));
   }
 
-  void scan(long first, long last, Rows.Visitor visitor) {
+  void scan(long first, long last, RowReader.Visitor visitor) {
     places.scan(first, last, (key, place) -> visitor.visit(key, read(chunks, place)));
   }
 

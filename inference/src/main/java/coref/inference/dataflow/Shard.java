@@ -4,7 +4,7 @@ package coref.inference.dataflow;
  * One shard during one stage. Reads see the snapshot that the epoch began from, the writes of the
  * epoch's earlier stages, and this stage's own. If the stage is run again, it starts without them.
  */
-public interface Shard extends Rows {
+public interface Shard extends RowReader {
   int index();
 
   Sharding sharding();

@@ -7,7 +7,7 @@ import java.io.Serializable;
  * own fields, the shard's rows and the incoming messages, so it may be run again or twice at once.
  */
 public interface Stage extends Serializable {
-  void run(Shard shard, Mail mail, Tally tally);
+  void run(Shard shard, Exchange mail, Counters tally);
 
   /** What reports call it. */
   default String name() {
@@ -16,13 +16,13 @@ public interface Stage extends Serializable {
 
   /** This stage and then another, with no exchange between them. */
   default Stage then(Stage next) {
-    return new Both(this, next);
+    return new FusedStage(this, next);
   }
 
   /** Two stages in one task. Both read the same messages, and add to the same. */
-  record Both(Stage first, Stage second) implements Stage {
+  record FusedStage(Stage first, Stage second) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       first.run(shard, mail, tally);
       second.run(shard, mail, tally);
     }

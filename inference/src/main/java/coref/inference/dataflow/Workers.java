@@ -5,5 +5,5 @@ public interface Workers {
   Sharding sharding();
 
   /** Runs the stage everywhere. What it sends is received by the next stage, and by no other. */
-  Tally run(Stage stage);
+  Counters run(Stage stage);
 }

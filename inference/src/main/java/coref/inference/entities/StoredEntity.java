@@ -1,10 +1,10 @@
 package coref.inference.entities;
 
-import coref.inference.schema.Ids;
-import coref.inference.schema.Members;
-import coref.inference.schema.Members.Page;
-import coref.inference.subentities.Part;
-import coref.inference.subentities.Whole;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.codec.ByteReader;
@@ -20,9 +20,9 @@ import java.util.List;
  * parts are unpacked when asked for.
  *
  * <pre>
- * members    {@link Members}
+ * members    {@link EntityMembers}
  * stamp      the epoch that wrote the row, and whether the id had been published
- * transfers  if the stamp says so: how many, and each {@link Transfer}
+ * transfers  if the stamp says so: how many, and each {@link MovedMentions}
  * sum        the summary of all the parts; left out if they are few and none is sealed
  * mentions   for each listed handle: whether it is fresh, and its summary
  * sealed     for each sub-entity: its number of pages, its fresh count, its keys and its summary
@@ -45,15 +45,15 @@ public final class StoredEntity {
 
   private final long id;
   private final Model model;
-  private final Members members;
+  private final EntityMembers members;
   private final long stamp;
   private final boolean current;
   private final boolean published;
-  private final List<Transfer> transfers = new ArrayList<>(0);
+  private final List<MovedMentions> transfers = new ArrayList<>(0);
   private final byte[] sum;
   private final ByteReader rest;
   private Summary summary;
-  private List<Part> parts;
+  private List<MoveUnit> parts;
 
   /** The packed summaries of all the parts but the one that was left out. */
   private final List<byte[]> others = new ArrayList<>(0);
@@ -62,12 +62,12 @@ public final class StoredEntity {
     this.id = id;
     this.model = model;
     rest = new ByteReader(row);
-    members = Members.readFrom(rest);
+    members = EntityMembers.readFrom(rest);
     stamp = rest.varint();
     current = stamp >> FLAGS == epoch;
     published = !current || (stamp & PUBLISHED) != 0;
     for (int left = (stamp & HAS_TRANSFERS) == 0 ? 0 : rest.count(); left > 0; left--) {
-      transfers.add(Transfer.readFrom(rest));
+      transfers.add(MovedMentions.readFrom(rest));
     }
     sum = rest.bytes();
   }
@@ -77,23 +77,27 @@ public final class StoredEntity {
     return new StoredEntity(id, row(List.of(), null, true, 0), model, 0);
   }
 
-  public static byte[] row(List<Part> parts, Summary sum, boolean published, long epoch) {
+  public static byte[] row(List<MoveUnit> parts, Summary sum, boolean published, long epoch) {
     return row(parts, sum, List.of(), published, epoch);
   }
 
   public static byte[] row(
-      List<Part> parts, Summary sum, List<Transfer> transfers, boolean published, long epoch) {
-    List<Part> mentions = new ArrayList<>(parts.size());
-    List<Part> sealed = new ArrayList<>(0);
-    List<Page> pages = new ArrayList<>(0);
-    for (Part part : parts) {
+      List<MoveUnit> parts,
+      Summary sum,
+      List<MovedMentions> transfers,
+      boolean published,
+      long epoch) {
+    List<MoveUnit> mentions = new ArrayList<>(parts.size());
+    List<MoveUnit> sealed = new ArrayList<>(0);
+    List<MemberPage> pages = new ArrayList<>(0);
+    for (MoveUnit part : parts) {
       (part.isSealed() ? sealed : mentions).add(part);
       pages.addAll(part.pages());
     }
     long[] handles = new long[mentions.size()];
     Arrays.setAll(handles, i -> mentions.get(i).handle());
     ByteWriter out = new ByteWriter();
-    new Members(handles, pages).writeTo(out);
+    new EntityMembers(handles, pages).writeTo(out);
     out.varint(
         epoch << FLAGS | (published ? PUBLISHED : 0) | (transfers.isEmpty() ? 0 : HAS_TRANSFERS));
     if (!transfers.isEmpty()) {
@@ -101,9 +105,9 @@ public final class StoredEntity {
       transfers.forEach(one -> one.writeTo(out));
     }
     boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
-    out.bytes(summed ? Part.pack(sum) : LEFT_OUT);
+    out.bytes(summed ? MoveUnit.pack(sum) : LEFT_OUT);
     ByteWriter packed = new ByteWriter();
-    for (Part part : mentions) {
+    for (MoveUnit part : mentions) {
       out.varint(part.fresh());
       if (summed) {
         sum.writePart(part.summary(), packed.clear());
@@ -112,8 +116,8 @@ public final class StoredEntity {
         out.bytes(part.packed());
       }
     }
-    Part largest = sealed.stream().max(Comparator.comparingLong(Part::size)).orElse(null);
-    for (Part part : sealed) {
+    MoveUnit largest = sealed.stream().max(Comparator.comparingLong(MoveUnit::size)).orElse(null);
+    for (MoveUnit part : sealed) {
       out.varint(part.pages().size()).varint(part.fresh()).keys(part.keys());
       packed.clear();
       if (part != largest) {
@@ -131,18 +135,18 @@ public final class StoredEntity {
 
   /** The same from a row that is streamed; empty if the sum has more than {@code maxBytes}. */
   public static byte[] head(ChunkReader row, int maxBytes) {
-    long[] handles = Members.readHandles(row);
-    Members.forEachPage(row, page -> {});
+    long[] handles = EntityMembers.readHandles(row);
+    EntityMembers.forEachPage(row, page -> {});
     long stamp = row.varint();
     for (long left = (stamp & HAS_TRANSFERS) == 0 ? 0 : row.varint(); left > 0; left--) {
-      var unused = Transfer.readFrom(row);
+      var unused = MovedMentions.readFrom(row);
     }
     long sumBytes = row.varint();
     if (sumBytes > maxBytes) {
       return new byte[0];
     }
     ByteWriter out = new ByteWriter();
-    new Members(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
+    new EntityMembers(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
     row.copy((int) sumBytes, out.varint(stamp & ~HAS_TRANSFERS).varint(sumBytes));
     if (sumBytes == 0) {
       row.copyRest(out); // Fewer than SUMMED_FROM mentions.
@@ -160,7 +164,7 @@ public final class StoredEntity {
   }
 
   /** Its mentions that the last snapshot had in other entities. */
-  public List<Transfer> transfers() {
+  public List<MovedMentions> transfers() {
     return current ? transfers : List.of();
   }
 
@@ -184,37 +188,39 @@ public final class StoredEntity {
   }
 
   /** Its parts, with a sum of the caller's own. */
-  public Whole whole() {
-    return sum.length == 0 ? Whole.of(parts(), model) : new Whole(parts(), ownSum(), false);
+  public UnpackedEntity whole() {
+    return sum.length == 0
+        ? UnpackedEntity.of(parts(), model)
+        : new UnpackedEntity(parts(), ownSum(), false);
   }
 
-  public List<Part> parts() {
+  public List<MoveUnit> parts() {
     if (parts == null) {
       parts = new ArrayList<>(members.handles().length);
       for (long handle : members.handles()) {
         parts.add(readPart(handle, List.of()));
       }
       for (int page = 0; rest.hasMore(); ) {
-        List<Page> pages = members.pages().subList(page, page + rest.count());
+        List<MemberPage> pages = members.pages().subList(page, page + rest.count());
         page += pages.size();
-        parts.add(readPart(Ids.NONE, pages));
+        parts.add(readPart(EntityIds.NONE, pages));
       }
     }
     return parts;
   }
 
-  private Part readPart(long handle, List<Page> pages) {
+  private MoveUnit readPart(long handle, List<MemberPage> pages) {
     long fresh = rest.varint() * (current ? 1 : 0);
-    long[] keys = handle == Ids.NONE ? rest.keys() : null;
+    long[] keys = handle == EntityIds.NONE ? rest.keys() : null;
     byte[] packed = rest.bytes();
     if (packed.length == 0) {
-      return new Part(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
+      return new MoveUnit(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
     }
     if (sum.length == 0) {
-      return new Part(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
+      return new MoveUnit(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
     }
     others.add(packed);
-    return new Part(id, handle, pages, fresh, keys, null, () -> unpackPart(packed));
+    return new MoveUnit(id, handle, pages, fresh, keys, null, () -> unpackPart(packed));
   }
 
   private Summary sumLessTheOthers() {

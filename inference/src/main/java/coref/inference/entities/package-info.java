@@ -1,5 +1,5 @@
 /**
  * An entity as it is stored and sent ({@link StoredEntity}). Its id outlasts merges and splits, by
- * the rules of {@link Lineage}.
+ * the rules of {@link IdInheritance}.
  */
 package coref.inference.entities;

@@ -1,6 +1,6 @@
 package coref.inference.moves;
 
-import coref.inference.moves.OwnedEntities.Entity;
+import coref.inference.moves.OwnedEntities.OwnedEntity;
 import coref.model.Summary;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -14,15 +14,18 @@ import java.util.SplittableRandom;
  * Metropolised Gibbs step (Biometrika, 1996). At zero temperature that is the best place.
  */
 public record MentionMoves(
-    OwnedEntities entities, Destinations destinations, SplittableRandom random, Effort effort) {
+    OwnedEntities entities,
+    CandidateSampler destinations,
+    SplittableRandom random,
+    WorkCounter effort) {
 
   /** At a temperature of 1, a place that loses this much is never proposed. */
   private static final long HOPELESS = 7L * FixedPoint.NAT;
 
   public boolean propose(int part, double temperature, Move move) {
     IntList moving = IntList.of(part);
-    Entity home = entities.entityOf(part);
-    List<Entity> places = destinations.of(part, moving);
+    OwnedEntity home = entities.entityOf(part);
+    List<OwnedEntity> places = destinations.of(part, moving);
     int alone = places.size();
     int present = home.parts.size() == 1 ? alone : places.indexOf(home);
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
@@ -49,12 +52,12 @@ public record MentionMoves(
             ? 0
             : logChance(gains, chosen, present, temperature)
                 - logChance(gains, present, chosen, temperature);
-    Entity target = chosen == alone ? null : places.get(chosen);
+    OwnedEntity target = chosen == alone ? null : places.get(chosen);
     move.set(Move.Kind.MENTION, moving, target, gains[chosen] - held, ratio);
     return true;
   }
 
-  private long gainAbove(long floor, Entity place, Summary summary) {
+  private long gainAbove(long floor, OwnedEntity place, Summary summary) {
     effort.score(Math.min(summary.size(), place.summary.size()));
     return place.summary.gainAbove(summary, floor);
   }
@@ -84,7 +87,7 @@ public record MentionMoves(
   /** The log of the chance that {@link #draw} goes from one place to the other. */
   private static double logChance(long[] gains, int from, int to, double temperature) {
     long top = gains[best(gains, from)];
-    return Acceptance.logOdds(gains[to] - top, temperature)
+    return MetropolisHastings.logOdds(gains[to] - top, temperature)
         - StrictMath.log(weightOfOthers(gains, from, top, temperature));
   }
 
@@ -97,6 +100,6 @@ public record MentionMoves(
   }
 
   private static double weight(long gain, double temperature) {
-    return StrictMath.exp(Acceptance.logOdds(gain, temperature));
+    return StrictMath.exp(MetropolisHastings.logOdds(gain, temperature));
   }
 }

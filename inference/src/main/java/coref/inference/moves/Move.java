@@ -1,6 +1,6 @@
 package coref.inference.moves;
 
-import coref.inference.moves.OwnedEntities.Entity;
+import coref.inference.moves.OwnedEntities.OwnedEntity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
@@ -21,7 +21,7 @@ public final class Move {
   public Kind kind;
 
   /** Null for a new entity. */
-  public Entity target;
+  public OwnedEntity target;
 
   /** The exact change in the score. */
   public long delta;
@@ -29,7 +29,8 @@ public final class Move {
   /** ln q(back) - ln q(forth). It has no meaning at zero temperature. */
   public double logProposalRatio;
 
-  public void set(Kind kind, IntList parts, Entity target, long delta, double logProposalRatio) {
+  public void set(
+      Kind kind, IntList parts, OwnedEntity target, long delta, double logProposalRatio) {
     this.kind = kind;
     this.parts.clear();
     this.parts.addAll(parts);

@@ -1,7 +1,7 @@
 package coref.inference.moves;
 
-import coref.inference.subentities.Part;
-import coref.inference.subentities.Whole;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,13 +16,13 @@ import java.util.List;
  */
 public final class OwnedEntities {
   private final Model model;
-  private final List<Part> parts = new ArrayList<>();
-  private final Entity[] entityOf;
+  private final List<MoveUnit> parts = new ArrayList<>();
+  private final OwnedEntity[] entityOf;
   private final int[] position;
   private int count;
 
   /** An entity while it is sampled. */
-  public static final class Entity {
+  public static final class OwnedEntity {
     public final IntArrayList parts = new IntArrayList(4);
 
     /** While the entity has one part it borrows that part's summary, which is never changed. */
@@ -30,7 +30,7 @@ public final class OwnedEntities {
 
     boolean borrowed;
 
-    // The notes of Destinations and of Agenda.
+    // The notes of CandidateSampler and of WorkQueue.
     int drawn;
     int votedIn;
     float votes;
@@ -41,14 +41,14 @@ public final class OwnedEntities {
   }
 
   /** Takes over the sums. */
-  public OwnedEntities(Model model, List<Whole> entities) {
+  public OwnedEntities(Model model, List<UnpackedEntity> entities) {
     this.model = model;
     entities.forEach(entity -> parts.addAll(entity.parts()));
-    entityOf = new Entity[parts.size()];
+    entityOf = new OwnedEntity[parts.size()];
     position = new int[parts.size()];
     int next = 0;
-    for (Whole whole : entities) {
-      Entity entity = new Entity();
+    for (UnpackedEntity whole : entities) {
+      OwnedEntity entity = new OwnedEntity();
       for (int i = 0; i < whole.parts().size(); i++) {
         enlist(next++, entity);
       }
@@ -69,7 +69,7 @@ public final class OwnedEntities {
     return count;
   }
 
-  public Part part(int part) {
+  public MoveUnit part(int part) {
     return parts.get(part);
   }
 
@@ -100,20 +100,20 @@ public final class OwnedEntities {
   }
 
   /** The entities of the {@link #partition}. */
-  public List<Whole> entities() {
-    List<Whole> entities = new ArrayList<>(count);
+  public List<UnpackedEntity> entities() {
+    List<UnpackedEntity> entities = new ArrayList<>(count);
     for (int[] members : partition()) {
-      List<Part> entity = new ArrayList<>(members.length);
+      List<MoveUnit> entity = new ArrayList<>(members.length);
       for (int member : members) {
         entity.add(parts.get(member));
       }
-      Entity sampled = entityOf[members[0]];
-      entities.add(new Whole(entity, sampled.summary, sampled.borrowed));
+      OwnedEntity sampled = entityOf[members[0]];
+      entities.add(new UnpackedEntity(entity, sampled.summary, sampled.borrowed));
     }
     return entities;
   }
 
-  public Entity entityOf(int part) {
+  public OwnedEntity entityOf(int part) {
     return entityOf[part];
   }
 
@@ -141,8 +141,8 @@ public final class OwnedEntities {
   }
 
   /** Moves parts of one entity into another, or into a new one if that is null. Returns it. */
-  public Entity move(IntList moved, Entity target) {
-    Entity source = entityOf[moved.getInt(0)];
+  public OwnedEntity move(IntList moved, OwnedEntity target) {
+    OwnedEntity source = entityOf[moved.getInt(0)];
     boolean whole = moved.size() == source.parts.size();
     Summary summary = whole ? source.summary : sum(moved);
     if (whole) {
@@ -152,7 +152,7 @@ public final class OwnedEntities {
     }
     if (target == null) {
       count++;
-      target = new Entity();
+      target = new OwnedEntity();
       target.summary = summary;
       target.borrowed = whole ? source.borrowed : moved.size() == 1;
     } else {
@@ -174,7 +174,7 @@ public final class OwnedEntities {
     return target;
   }
 
-  private void enlist(int part, Entity entity) {
+  private void enlist(int part, OwnedEntity entity) {
     entityOf[part] = entity;
     position[part] = entity.parts.size();
     entity.parts.add(part);

@@ -1,6 +1,6 @@
 package coref.inference.moves;
 
-import coref.inference.moves.OwnedEntities.Entity;
+import coref.inference.moves.OwnedEntities.OwnedEntity;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -13,10 +13,10 @@ import java.util.SplittableRandom;
  */
 public record SubEntityMoves(
     OwnedEntities entities,
-    KeyIndex index,
-    Destinations destinations,
+    LocalBlockingIndex index,
+    CandidateSampler destinations,
     SplittableRandom random,
-    Effort effort) {
+    WorkCounter effort) {
 
   /** While annealing, a holder of the key stays behind this often, so that there is a way back. */
   private static final double STAYS = 0.2;
@@ -30,18 +30,18 @@ public record SubEntityMoves(
     if (block < 0 || index.members(block).length > LARGEST_RANDOM_BLOCK) {
       return false;
     }
-    Entity home = entities.entityOf(part);
+    OwnedEntity home = entities.entityOf(part);
     IntList moving = holders(home, block);
     int held = moving.size();
     moving.removeIf(holder -> holder != part && random.nextDouble() < STAYS);
-    List<Entity> places = destinations.of(part, moving);
+    List<OwnedEntity> places = destinations.of(part, moving);
     boolean whole = moving.size() == home.parts.size();
     if (whole ? places.isEmpty() : !places.contains(home)) {
       return false;
     }
     // Standing alone takes the present entity's place among the choices.
-    Entity chosen = places.get(random.nextInt(places.size()));
-    Entity target = chosen == home ? null : chosen;
+    OwnedEntity chosen = places.get(random.nextInt(places.size()));
+    OwnedEntity target = chosen == home ? null : chosen;
     int stayed = held - moving.size();
     int wouldStay = target == null ? 0 : holders(target, block).size();
     Summary summary = entities.sum(moving);
@@ -56,7 +56,7 @@ public record SubEntityMoves(
 
   /** Proposes the first of the part's sub-entities that would be better off elsewhere. */
   public boolean proposeBetter(int part, Move move) {
-    Entity home = entities.entityOf(part);
+    OwnedEntity home = entities.entityOf(part);
     IntList tried = new IntArrayList();
     for (int block : index.blocksOf(part)) {
       IntList moving = holders(home, block);
@@ -72,19 +72,19 @@ public record SubEntityMoves(
   }
 
   /** Proposes the best of the places, or standing alone, for some but not all of an entity. */
-  public boolean proposeBest(IntList moving, List<Entity> places, Move move) {
+  public boolean proposeBest(IntList moving, List<OwnedEntity> places, Move move) {
     if (moving.isEmpty()) {
       return false;
     }
-    Entity home = entities.entityOf(moving.getInt(0));
+    OwnedEntity home = entities.entityOf(moving.getInt(0));
     if (moving.size() == home.parts.size()) {
       return false;
     }
     Summary summary = entities.sum(moving);
     effort.score(summary.size());
-    Entity target = null;
+    OwnedEntity target = null;
     long best = 0;
-    for (Entity place : places) {
+    for (OwnedEntity place : places) {
       if (place != home) {
         effort.score(Math.min(summary.size(), place.summary.size()));
         long gain = place.summary.gainAbove(summary, best);
@@ -99,7 +99,7 @@ public record SubEntityMoves(
   }
 
   /** The entity's parts that are in the block. */
-  public IntList holders(Entity entity, int block) {
+  public IntList holders(OwnedEntity entity, int block) {
     IntList holders = new IntArrayList();
     int[] members = index.members(block);
     if (members.length <= 4 * entity.parts.size()) {

@@ -1,17 +1,17 @@
 package coref.inference.sampler;
 
-import coref.inference.moves.Acceptance;
-import coref.inference.moves.Destinations;
-import coref.inference.moves.Effort;
-import coref.inference.moves.KeyIndex;
+import coref.inference.moves.CandidateSampler;
+import coref.inference.moves.LocalBlockingIndex;
 import coref.inference.moves.MentionMoves;
-import coref.inference.moves.MergesAndSplits;
+import coref.inference.moves.MetropolisHastings;
 import coref.inference.moves.Move;
 import coref.inference.moves.OwnedEntities;
-import coref.inference.moves.OwnedEntities.Entity;
+import coref.inference.moves.OwnedEntities.OwnedEntity;
+import coref.inference.moves.SplitMergeMoves;
 import coref.inference.moves.SubEntityMoves;
-import coref.inference.subentities.Part;
-import coref.inference.subentities.Whole;
+import coref.inference.moves.WorkCounter;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -37,16 +37,16 @@ public final class Sampler {
   private static final int MAX_REHEATED_PART = 4096;
 
   private final OwnedEntities entities;
-  private final Tactics tactics;
-  private final Effort effort;
+  private final SamplerSettings tactics;
+  private final WorkCounter effort;
   private final SplittableRandom random;
-  private final Acceptance acceptance;
-  private final KeyIndex index;
-  private final Agenda agenda;
-  private final Placing placing;
+  private final MetropolisHastings acceptance;
+  private final LocalBlockingIndex index;
+  private final WorkQueue agenda;
+  private final GreedyInitializer placing;
   private final MentionMoves mentions;
   private final SubEntityMoves subEntities;
-  private final MergesAndSplits mergesAndSplits;
+  private final SplitMergeMoves mergesAndSplits;
   private final Move move = new Move();
   private Observer observer = (made, gained) -> {};
   private long gained;
@@ -56,29 +56,30 @@ public final class Sampler {
     void moved(Move move, long gained);
   }
 
-  public Sampler(OwnedEntities entities, Tactics tactics, long seed, Effort effort) {
+  public Sampler(OwnedEntities entities, SamplerSettings tactics, long seed, WorkCounter effort) {
     this.entities = entities;
     this.tactics = tactics;
     this.effort = effort;
     random = new SplittableRandom(seed);
-    acceptance = new Acceptance(random);
-    index = new KeyIndex(entities);
-    agenda = new Agenda(entities, index);
-    Destinations destinations = new Destinations(entities, index, random, tactics.informed());
-    placing = new Placing(entities, destinations, effort);
+    acceptance = new MetropolisHastings(random);
+    index = new LocalBlockingIndex(entities);
+    agenda = new WorkQueue(entities, index);
+    CandidateSampler destinations =
+        new CandidateSampler(entities, index, random, tactics.informed());
+    placing = new GreedyInitializer(entities, destinations, effort);
     mentions = new MentionMoves(entities, destinations, random, effort);
     subEntities = new SubEntityMoves(entities, index, destinations, random, effort);
-    mergesAndSplits = new MergesAndSplits(entities, destinations, random, effort);
+    mergesAndSplits = new SplitMergeMoves(entities, destinations, random, effort);
   }
 
   /** New mentions, each alone, in the order for {@link #place}: the most telling first. */
-  public static List<Whole> lineUp(List<Part> mentions) {
+  public static List<UnpackedEntity> lineUp(List<MoveUnit> mentions) {
     long[] order = new long[mentions.size()];
     Arrays.setAll(order, i -> (long) -mentions.get(i).summary().telling() << Integer.SIZE | i);
     Arrays.sort(order);
-    List<Whole> alone = new ArrayList<>(order.length);
+    List<UnpackedEntity> alone = new ArrayList<>(order.length);
     for (long entry : order) {
-      alone.add(Whole.of(mentions.get((int) entry)));
+      alone.add(UnpackedEntity.of(mentions.get((int) entry)));
     }
     return alone;
   }
@@ -136,7 +137,7 @@ public final class Sampler {
     }
     climb(size);
     if (tactics.reheats() && entities.parts() > 2 && largest <= MAX_REHEATED_PART) {
-      Checkpoint checkpoint = new Checkpoint(entities);
+      PartitionCheckpoint checkpoint = new PartitionCheckpoint(entities);
       for (int left = tactics.sweeps(); left > 0; left--) {
         sweep(temperature(left));
       }
@@ -166,8 +167,8 @@ public final class Sampler {
    * the holders of the key going from either to the other. Returns whether one was made.
    */
   public boolean follow(int part, int other, long key) {
-    Entity ours = entities.entityOf(part);
-    Entity theirs = entities.entityOf(other);
+    OwnedEntity ours = entities.entityOf(part);
+    OwnedEntity theirs = entities.entityOf(other);
     if (ours == theirs || !tactics.subEntities()) {
       return false;
     }
@@ -195,14 +196,14 @@ public final class Sampler {
     if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)) {
       return false;
     }
-    Entity source = entities.entityOf(move.parts.getInt(0));
+    OwnedEntity source = entities.entityOf(move.parts.getInt(0));
     agenda.moved(move, source, make());
     return true;
   }
 
   /** Makes the move that was proposed, and returns the entity that it led to. */
-  private Entity make() {
-    Entity target = entities.move(move.parts, move.target);
+  private OwnedEntity make() {
+    OwnedEntity target = entities.move(move.parts, move.target);
     effort.accept();
     gained += move.delta;
     observer.moved(move, gained);
@@ -224,7 +225,7 @@ public final class Sampler {
   private boolean proposeFromAgenda() {
     while (true) {
       int part = agenda.nextPart();
-      Entity entity;
+      OwnedEntity entity;
       if (part >= 0) {
         if (mentions.propose(part, 0, move)) {
           return true;
@@ -244,7 +245,7 @@ public final class Sampler {
   }
 
   /** Looks for a fault line from one part, which has just come if any has. */
-  private boolean proposeParting(Entity entity) {
+  private boolean proposeParting(OwnedEntity entity) {
     IntList anchors = new IntArrayList(entity.parts);
     anchors.removeIf(part -> !agenda.isUnsure(part));
     if (anchors.isEmpty()) {
@@ -255,7 +256,7 @@ public final class Sampler {
     return subEntities.proposeBetter(anchor, move) || mergesAndSplits.proposeSplit(anchor, move);
   }
 
-  private boolean sendHolders(int block, Entity from, Entity to) {
+  private boolean sendHolders(int block, OwnedEntity from, OwnedEntity to) {
     return subEntities.proposeBest(subEntities.holders(from, block), List.of(to), move)
         && decide(0);
   }

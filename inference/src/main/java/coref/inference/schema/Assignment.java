@@ -4,12 +4,13 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 
 /**
- * A mention's entity, and the page that lists it, or {@link Ids#NONE} if the entity itself does.
+ * A mention's entity, and the page that lists it, or {@link EntityIds#NONE} if the entity itself
+ * does.
  */
 public record Assignment(long entity, long page) {
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter(24).varint(Ids.flip(entity));
-    return (page == Ids.NONE ? out : out.fixed64(page)).toBytes();
+    ByteWriter out = new ByteWriter(24).varint(EntityIds.flip(entity));
+    return (page == EntityIds.NONE ? out : out.fixed64(page)).toBytes();
   }
 
   /** Null for no row. */
@@ -18,6 +19,7 @@ public record Assignment(long entity, long page) {
       return null;
     }
     ByteReader in = new ByteReader(row);
-    return new Assignment(Ids.flip(in.varint()), in.hasMore() ? in.fixed64() : Ids.NONE);
+    return new Assignment(
+        EntityIds.flip(in.varint()), in.hasMore() ? in.fixed64() : EntityIds.NONE);
   }
 }

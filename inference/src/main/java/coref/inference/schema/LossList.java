@@ -3,7 +3,7 @@ package coref.inference.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import coref.inference.dataflow.Tally;
+import coref.inference.dataflow.Counters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,7 +33,7 @@ public final class LossList {
   }
 
   /** Ends the part, and leaves it as a note. That grows with what was lost, not with the corpus. */
-  public void addTo(Tally tally) {
+  public void addTo(Counters tally) {
     try {
       if (gzip != null) {
         gzip.close();

@@ -1,5 +1,5 @@
 /**
- * What the stages store and send: the {@link Tables}, the {@link Channels}, and the rows that
- * several stages share. {@link Lookup} reads one shard's rows.
+ * What the stages store and send: the {@link InferenceTables}, the {@link MessageChannels}, and the
+ * rows that several stages share. {@link ShardLookup} reads one shard's rows.
  */
 package coref.inference.schema;

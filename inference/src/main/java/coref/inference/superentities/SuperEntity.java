@@ -1,7 +1,7 @@
 package coref.inference.superentities;
 
 import coref.inference.entities.StoredEntity;
-import coref.inference.subentities.Whole;
+import coref.inference.subentities.UnpackedEntity;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -17,12 +17,12 @@ import java.util.function.LongPredicate;
 public record SuperEntity(
     long host,
     List<StoredEntity> before,
-    List<Whole> start,
+    List<UnpackedEntity> start,
     boolean rewrite,
     LongPredicate probes) {
 
   public static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
-    List<Whole> start = entities.stream().map(StoredEntity::whole).toList();
+    List<UnpackedEntity> start = entities.stream().map(StoredEntity::whole).toList();
     return new SuperEntity(host, entities, start, false, probes);
   }
 }

@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 final class CandidateTest {
   @Test
   void rareKeysOutvoteCommonOnesAndComeFirstInWhateverOrderTheyArrive() {
-    List<Pair> pairs = new ArrayList<>();
-    pairs.add(new Pair(30, 400, new long[] {1, 2, 3}));
-    pairs.add(new Pair(21, 4, new long[] {2}));
-    pairs.add(new Pair(20, 4, new long[] {1, 2}));
+    List<CandidatePairs> pairs = new ArrayList<>();
+    pairs.add(new CandidatePairs(30, 400, new long[] {1, 2, 3}));
+    pairs.add(new CandidatePairs(21, 4, new long[] {2}));
+    pairs.add(new CandidatePairs(20, 4, new long[] {1, 2}));
     List<Candidate> best = Candidate.best(pairs);
     assertThat(best).map(Candidate::entity).containsExactly(2L, 1L);
     assertThat(best.get(0).keys()).containsExactly(20, 21, 30);
@@ -21,48 +21,49 @@ final class CandidateTest {
   @Test
   void moreNamesakesAreTriedWhenNoneStandsOut() {
     long[] namesakes = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
-    List<Pair> pairs = new ArrayList<>(List.of(new Pair(0, 11, namesakes)));
+    List<CandidatePairs> pairs = new ArrayList<>(List.of(new CandidatePairs(0, 11, namesakes)));
     assertThat(Candidate.best(pairs)).hasSize(10);
-    pairs.add(new Pair(1, 2, new long[] {7}));
-    pairs.add(new Pair(2, 2, new long[] {7}));
+    pairs.add(new CandidatePairs(1, 2, new long[] {7}));
+    pairs.add(new CandidatePairs(2, 2, new long[] {7}));
     assertThat(Candidate.best(pairs)).map(Candidate::entity).hasSize(5).startsWith(7L);
   }
 
   @Test
   void eachMismatchOfSignaturesTakesMoreVotes() {
-    List<Pair> pairs = new ArrayList<>();
-    pairs.add(new Pair(0, 6, new long[] {1, 2}, new byte[] {0, 1}));
-    pairs.add(new Pair(1, 2, new long[] {3, 4, 5}, new byte[] {1, 2, 2}));
-    pairs.add(new Pair(2, 3, new long[] {5}, new byte[] {2}));
+    List<CandidatePairs> pairs = new ArrayList<>();
+    pairs.add(new CandidatePairs(0, 6, new long[] {1, 2}, new byte[] {0, 1}));
+    pairs.add(new CandidatePairs(1, 2, new long[] {3, 4, 5}, new byte[] {1, 2, 2}));
+    pairs.add(new CandidatePairs(2, 3, new long[] {5}, new byte[] {2}));
     assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(5L, 3L, 1L);
   }
 
   @Test
   void besideACandidateThatStandsOutNoOneKeyOutweighsAMismatch() {
-    List<Pair> pairs = new ArrayList<>(List.of(new Pair(0, 2, new long[] {1}, new byte[] {1})));
+    List<CandidatePairs> pairs =
+        new ArrayList<>(List.of(new CandidatePairs(0, 2, new long[] {1}, new byte[] {1})));
     assertThat(Candidate.best(pairs)).hasSize(1);
     for (long key = 1; key <= 3; key++) {
-      pairs.add(new Pair(key, 2, new long[] {2}));
+      pairs.add(new CandidatePairs(key, 2, new long[] {2}));
     }
     assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(2L);
   }
 
   @Test
   void anOutdatedSignatureUnderOneKeyDoesNotCount() {
-    List<Pair> pairs = new ArrayList<>();
-    pairs.add(new Pair(0, 6, new long[] {1}, new byte[] {0}));
-    pairs.add(new Pair(1, 7, new long[] {1}, new byte[] {4}));
+    List<CandidatePairs> pairs = new ArrayList<>();
+    pairs.add(new CandidatePairs(0, 6, new long[] {1}, new byte[] {0}));
+    pairs.add(new CandidatePairs(1, 7, new long[] {1}, new byte[] {4}));
     assertThat(Candidate.best(pairs)).hasSize(1);
   }
 
   @Test
   void oneRareKeyIsEnoughBesideACandidateThatSharesMany() {
-    List<Pair> pairs = new ArrayList<>();
+    List<CandidatePairs> pairs = new ArrayList<>();
     for (long key = 0; key < 8; key++) {
-      pairs.add(new Pair(key, 2, new long[] {1}));
+      pairs.add(new CandidatePairs(key, 2, new long[] {1}));
     }
-    pairs.add(new Pair(8, 3, new long[] {2}));
-    pairs.add(new Pair(9, 20, new long[] {3}));
+    pairs.add(new CandidatePairs(8, 3, new long[] {2}));
+    pairs.add(new CandidatePairs(9, 20, new long[] {3}));
     assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(1L, 2L);
   }
 }

@@ -2,7 +2,7 @@ package coref.inference.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.People;
+import coref.inference.TestPopulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class PackedRowsTest {
   @Test
   void behavesAsAMapThroughRepackingWithRowsOfAnySize() {
-    SplittableRandom random = new SplittableRandom(People.seed());
+    SplittableRandom random = new SplittableRandom(TestPopulation.seed());
     PackedRows rows = new PackedRows();
     TreeMap<Long, byte[]> expected = new TreeMap<>();
     for (int step = 0; step < 20_000; step++) {

@@ -1,14 +1,14 @@
 package coref.inference.sampler;
 
-import static coref.inference.People.MODEL;
+import static coref.inference.TestPopulation.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.People;
-import coref.inference.moves.Effort;
+import coref.inference.TestPopulation;
 import coref.inference.moves.Move;
 import coref.inference.moves.OwnedEntities;
-import coref.inference.subentities.Part;
-import coref.inference.subentities.Whole;
+import coref.inference.moves.WorkCounter;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -38,10 +38,11 @@ final class SamplerTest {
 
   @Test
   void everyMoveChangesTheScoreByItsDelta() {
-    long seed = People.seed();
-    List<Mention> mentions = new People(seed).mentions("m", 150, 25);
+    long seed = TestPopulation.seed();
+    List<Mention> mentions = new TestPopulation(seed).mentions("m", 150, 25);
     OwnedEntities entities = singletons(mentions);
-    Sampler sampler = new Sampler(entities, new Tactics(true, true, 20, 40), seed, new Effort());
+    Sampler sampler =
+        new Sampler(entities, new SamplerSettings(true, true, 20, 40), seed, new WorkCounter());
     Set<Move.Kind> made = EnumSet.noneOf(Move.Kind.class);
     sampler.observe(
         (move, gained) -> {
@@ -58,15 +59,15 @@ final class SamplerTest {
 
   @Test
   void theGreedyFinishPartsAnEntityThatSwallowedOthers() {
-    long seed = People.seed();
-    People people = new People(seed);
+    long seed = TestPopulation.seed();
+    TestPopulation people = new TestPopulation(seed);
     List<Mention> mentions =
         IntStream.range(0, 120).mapToObj(i -> people.mention("m" + i, i % 6, 0)).toList();
-    List<Part> all =
+    List<MoveUnit> all =
         singletons(mentions).entities().stream().flatMap(whole -> whole.parts().stream()).toList();
-    OwnedEntities entities = new OwnedEntities(MODEL, List.of(Whole.of(all, MODEL)));
+    OwnedEntities entities = new OwnedEntities(MODEL, List.of(UnpackedEntity.of(all, MODEL)));
     long before = entities.score();
-    Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+    Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
     sampler.observe(
         (move, gained) -> {
           assertThat(move.delta).isPositive();
@@ -93,16 +94,16 @@ final class SamplerTest {
     OwnedEntities entities = singletons(mentions);
     for (long before = -1, seed = 0; entities.score() > before; seed++) {
       before = entities.score();
-      Sampler greedy = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+      Sampler greedy = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
       greedy.reconsiderAll();
       greedy.settle();
     }
     long stuck = entities.score();
-    Tactics hot = new Tactics(true, true, 6, 5, true);
+    SamplerSettings hot = new SamplerSettings(true, true, 6, 5, true);
     for (int seed = 0; seed < 10; seed++) {
       long before = entities.score();
       List<int[]> partition = entities.partition();
-      new Sampler(entities, hot, seed, new Effort()).settle();
+      new Sampler(entities, hot, seed, new WorkCounter()).settle();
       assertThat(entities.score()).isEqualTo(score(entities.partition(), mentions));
       if (entities.score() <= before) {
         assertThat(entities.partition()).containsExactlyElementsOf(partition);
@@ -126,7 +127,8 @@ final class SamplerTest {
 
     int sweeps = 1_200_000;
     OwnedEntities entities = singletons(HANDFUL);
-    Sampler sampler = new Sampler(entities, Tactics.STANDARD, People.seed(), new Effort());
+    Sampler sampler =
+        new Sampler(entities, SamplerSettings.STANDARD, TestPopulation.seed(), new WorkCounter());
     Map<String, Integer> visits = new HashMap<>();
     for (int sweep = 0; sweep < sweeps; sweep++) {
       sampler.sweep(temperature);
@@ -148,7 +150,7 @@ final class SamplerTest {
         partitions(HANDFUL.size()).stream().mapToLong(p -> score(p, HANDFUL)).max().orElseThrow();
     for (long seed = 0; seed < 50; seed++) {
       OwnedEntities entities = singletons(HANDFUL);
-      Sampler sampler = new Sampler(entities, Tactics.STANDARD, seed, new Effort());
+      Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
       sampler.anneal();
       sampler.settle();
       assertThat(entities.score()).as("seed %d", seed).isEqualTo(best);
@@ -158,17 +160,18 @@ final class SamplerTest {
   @Test
   void placingNewMentionsScoresAsWellAsAnnealingThemAllForFarLess() {
     // These are rates, so the people are always the same ones.
-    List<Mention> mentions = new People(1).mentions("m", 600, 60);
+    List<Mention> mentions = new TestPopulation(1).mentions("m", 600, 60);
     OwnedEntities annealed = singletons(mentions);
-    Effort annealing = new Effort();
-    Sampler thorough = new Sampler(annealed, Tactics.STANDARD, 0, annealing);
+    WorkCounter annealing = new WorkCounter();
+    Sampler thorough = new Sampler(annealed, SamplerSettings.STANDARD, 0, annealing);
     thorough.anneal();
     thorough.settle();
 
-    List<Part> parts = annealed.entities().stream().flatMap(one -> one.parts().stream()).toList();
+    List<MoveUnit> parts =
+        annealed.entities().stream().flatMap(one -> one.parts().stream()).toList();
     OwnedEntities placed = new OwnedEntities(MODEL, Sampler.lineUp(parts));
-    Effort placing = new Effort();
-    Sampler quick = new Sampler(placed, Tactics.STANDARD, 0, placing);
+    WorkCounter placing = new WorkCounter();
+    Sampler quick = new Sampler(placed, SamplerSettings.STANDARD, 0, placing);
     quick.observe((move, gained) -> assertThat(gained).isEqualTo(placed.score()));
     quick.place();
     quick.settle();
@@ -179,22 +182,22 @@ final class SamplerTest {
 
   @Test
   void placingSamplesTheMentionsInDoubtByMetropolisHastings() {
-    List<Mention> mentions = new People(1).mentions("m", 1500, 300);
-    assertThat(movesOfPlacing(mentions, Tactics.STANDARD))
+    List<Mention> mentions = new TestPopulation(1).mentions("m", 1500, 300);
+    assertThat(movesOfPlacing(mentions, SamplerSettings.STANDARD))
         .as("beyond the obvious ones")
-        .hasSizeGreaterThan(movesOfPlacing(mentions, new Tactics(true, true, 1, 0)).size());
-    assertThat(movesOfPlacing(mentions, new Tactics(true, true, 0, 10)))
+        .hasSizeGreaterThan(movesOfPlacing(mentions, new SamplerSettings(true, true, 1, 0)).size());
+    assertThat(movesOfPlacing(mentions, new SamplerSettings(true, true, 0, 10)))
         .allMatch(delta -> delta > 0);
-    assertThat(movesOfPlacing(mentions, new Tactics(true, true, 20, 10)))
+    assertThat(movesOfPlacing(mentions, new SamplerSettings(true, true, 20, 10)))
         .anyMatch(delta -> delta < 0);
   }
 
   /** The delta of each move that is made before the greedy finish. */
-  private static List<Long> movesOfPlacing(List<Mention> mentions, Tactics tactics) {
-    List<Part> parts =
+  private static List<Long> movesOfPlacing(List<Mention> mentions, SamplerSettings tactics) {
+    List<MoveUnit> parts =
         singletons(mentions).entities().stream().flatMap(one -> one.parts().stream()).toList();
     Sampler sampler =
-        new Sampler(new OwnedEntities(MODEL, Sampler.lineUp(parts)), tactics, 0, new Effort());
+        new Sampler(new OwnedEntities(MODEL, Sampler.lineUp(parts)), tactics, 0, new WorkCounter());
     List<Long> deltas = new ArrayList<>();
     sampler.observe((move, gained) -> deltas.add(move.delta));
     sampler.place();
@@ -207,11 +210,11 @@ final class SamplerTest {
   }
 
   private static long workOnOneEntity(int size) {
-    People people = new People(size);
-    Effort effort = new Effort();
+    TestPopulation people = new TestPopulation(size);
+    WorkCounter effort = new WorkCounter();
     List<Mention> mentions =
         IntStream.range(0, size).mapToObj(i -> people.mention("m" + i, 0, 0)).toList();
-    Sampler sampler = new Sampler(singletons(mentions), Tactics.STANDARD, 0, effort);
+    Sampler sampler = new Sampler(singletons(mentions), SamplerSettings.STANDARD, 0, effort);
     sampler.anneal();
     sampler.settle();
     return effort.work();
@@ -222,16 +225,18 @@ final class SamplerTest {
   }
 
   private static OwnedEntities singletons(List<Mention> mentions) {
-    List<Whole> entities = new ArrayList<>();
+    List<UnpackedEntity> entities = new ArrayList<>();
     mentions.forEach(
-        m -> entities.add(Whole.of(Part.arrival(entities.size(), MODEL.summarize(m)))));
+        m ->
+            entities.add(UnpackedEntity.of(MoveUnit.arrival(entities.size(), MODEL.summarize(m)))));
     return new OwnedEntities(MODEL, entities);
   }
 
   private static long score(List<int[]> partition, List<Mention> mentions) {
     return partition.stream()
         .mapToLong(
-            entity -> People.score(MODEL, Arrays.stream(entity).mapToObj(mentions::get).toList()))
+            entity ->
+                TestPopulation.score(MODEL, Arrays.stream(entity).mapToObj(mentions::get).toList()))
         .sum();
   }
 

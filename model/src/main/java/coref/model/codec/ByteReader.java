@@ -10,10 +10,10 @@ import java.util.Objects;
  * IndexOutOfBoundsException}, and never allocates more than its own length.
  */
 public final class ByteReader {
-  private record Usual(byte[] bytes, String text) {}
+  private record InternedString(byte[] bytes, String text) {}
 
   /** Shared by all threads: whichever entry one of them sees is right. */
-  private static final Usual[] USUAL = new Usual[1024];
+  private static final InternedString[] USUAL = new InternedString[1024];
 
   private static final int LONGEST_USUAL = 64;
 
@@ -163,10 +163,10 @@ public final class ByteReader {
     int length = count();
     int from = take(length);
     int slot = length == 0 ? 0 : 31 * (31 * length + buffer[from]) + 7 * buffer[position - 1];
-    Usual usual = USUAL[slot & (USUAL.length - 1)];
+    InternedString usual = USUAL[slot & (USUAL.length - 1)];
     if (usual == null
         || !Arrays.equals(usual.bytes, 0, usual.bytes.length, buffer, from, position)) {
-      usual = new Usual(since(from), new String(buffer, from, length, UTF_8));
+      usual = new InternedString(since(from), new String(buffer, from, length, UTF_8));
       USUAL[slot & (USUAL.length - 1)] = length <= LONGEST_USUAL ? usual : null;
     }
     return usual.text;

@@ -9,7 +9,7 @@ final class ValueInterner {
       ThreadLocal.withInitial(ValueInterner::new);
   private static final int VALUES = 1 << 10;
 
-  private final Value[] values = new Value[VALUES];
+  private final WeightedValue[] values = new WeightedValue[VALUES];
 
   /** Kept apart, since asking a value that is about to be replaced would miss the CPU's cache. */
   private final long[] fingerprints = new long[VALUES];
@@ -17,7 +17,7 @@ final class ValueInterner {
   private ValueInterner() {}
 
   /** An equal value that this thread saw lately, or else this one. */
-  static Value intern(Value value) {
+  static WeightedValue intern(WeightedValue value) {
     ValueInterner recent = OF_THREAD.get();
     int at = (int) value.fingerprint & (VALUES - 1);
     if (recent.fingerprints[at] != value.fingerprint || !value.equals(recent.values[at])) {

@@ -2,15 +2,15 @@ package coref.model.factors;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.model.features.Field;
+import coref.model.features.TokenizedField;
 
 /**
  * What was learned about one key. Weights are in nats.
  *
  * @param number from 1, or 0 for a key that the fit did not see
- * @param token stands for the key in a {@link Bag}: alike for all sources, or 0 for none
+ * @param token stands for the key in a {@link TokenBag}: alike for all sources, or 0 for none
  * @param unlisted the rarity of a word or a part that is too rare to be listed
- * @param unlistedWhole the same of a {@linkplain Field#isWhole whole value}
+ * @param unlistedWhole the same of a {@linkplain TokenizedField#isWhole whole value}
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
  * @param miss the cost of its not being there
  * @param trust from 0, for what belongs to the filing and not the entity, such as its date, to 1
@@ -27,7 +27,7 @@ public record FieldWeights(
     double trust,
     double[] given) {
   double unlisted(long token) {
-    return Field.isWhole(token) ? unlistedWhole : unlisted;
+    return TokenizedField.isWhole(token) ? unlistedWhole : unlisted;
   }
 
   FieldWeights withUnlisted(double nats) {

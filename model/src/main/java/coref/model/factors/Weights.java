@@ -2,13 +2,13 @@ package coref.model.factors;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
-import coref.model.comparison.Marks;
-import coref.model.comparison.Rarities;
-import coref.model.comparison.Relation;
-import coref.model.comparison.Trait;
-import coref.model.comparison.Value;
-import coref.model.comparison.Vocabulary;
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.IdfTable;
+import coref.model.comparison.NameVocabulary;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.WeightedValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,15 +20,15 @@ import java.util.TreeMap;
  *
  * @param strangers the log of the number of entities, as a score
  * @param against the odds against two mentions being one entity, as a score
- * @param noise by {@link Trait}
+ * @param noise by {@link SingleValuedField}
  * @param rarities minus the log of the share of entities that have a value
  */
 public record Weights(
     boolean person,
     long strangers,
     long against,
-    List<Noise> noise,
-    Rarities rarities,
+    List<DisagreementCosts> noise,
+    IdfTable rarities,
     Map<String, FieldWeights> fields) {
 
   /** The {@link #ambiguity} of a name that many entities have. */
@@ -53,7 +53,7 @@ public record Weights(
   }
 
   /** From 0, for a name that is surely one entity's, to {@link #FULLY_AMBIGUOUS}. */
-  public int ambiguity(Value name) {
+  public int ambiguity(WeightedValue name) {
     double share = (unique() + SAFE - name.nats()) / 2;
     return (int) (FULLY_AMBIGUOUS * Math.max(0, Math.min(1, share)));
   }
@@ -65,18 +65,19 @@ public record Weights(
 
   /** Whether two identifiers mean two entities, as they do not where each filing has its own. */
   public boolean identifiersAreSteady() {
-    return noise.get(Trait.IDENTIFIER.ordinal()).first()[Relation.CONFLICT.ordinal()]
+    return noise.get(SingleValuedField.IDENTIFIER.ordinal())
+            .first()[ComparisonLevel.CONFLICT.ordinal()]
         > strangers / 2;
   }
 
   /** In nats: the rarity of a name's word that is not listed. */
   public double unlistedWord() {
-    return field(Marks.WORD).unlisted();
+    return field(IdfKeys.WORD).unlisted();
   }
 
   public Weights withUnlistedWord(double nats) {
     Map<String, FieldWeights> changed = new HashMap<>(fields);
-    changed.put(Marks.WORD, field(Marks.WORD).withUnlisted(nats));
+    changed.put(IdfKeys.WORD, field(IdfKeys.WORD).withUnlisted(nats));
     return new Weights(person, strangers, against, noise, rarities, changed);
   }
 
@@ -94,7 +95,8 @@ public record Weights(
     for (Weights source : sources) {
       for (String key : new TreeMap<>(source.fields).keySet()) {
         int token = tokens.computeIfAbsent(key, absent -> tokens.size() + 1);
-        source.fields.put(key, source.fields.get(key).withToken(Token.isField(token) ? token : 0));
+        source.fields.put(
+            key, source.fields.get(key).withToken(TokenEncoding.isField(token) ? token : 0));
       }
     }
   }
@@ -111,10 +113,11 @@ public record Weights(
   public static Weights read(ByteReader in, boolean person) {
     long strangers = in.varint();
     long against = in.signed();
-    Vocabulary vocabulary = Vocabulary.read(in, person);
-    List<Noise> noise = new ArrayList<>();
-    Trait.ALL.forEach(trait -> noise.add(Noise.read(trait, vocabulary, in)));
-    Rarities rarities = Rarities.read(in);
+    NameVocabulary vocabulary = NameVocabulary.read(in, person);
+    List<DisagreementCosts> noise = new ArrayList<>();
+    SingleValuedField.ALL.forEach(
+        trait -> noise.add(DisagreementCosts.read(trait, vocabulary, in)));
+    IdfTable rarities = IdfTable.read(in);
     Map<String, FieldWeights> fields = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
       fields.put(in.string(), FieldWeights.read(in));

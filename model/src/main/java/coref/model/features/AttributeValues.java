@@ -10,6 +10,6 @@ public final class AttributeValues {
    */
   public static String date(String key, String value) {
     boolean holdsDates = key.contains("date") && ("_" + key + "_").contains("_date_");
-    return holdsDates ? Dates.digits(value) : null;
+    return holdsDates ? DateParser.digits(value) : null;
   }
 }

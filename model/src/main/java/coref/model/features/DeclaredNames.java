@@ -42,8 +42,8 @@ final class DeclaredNames {
   }
 
   /** The other names, from the mention's name and its attributes. */
-  static List<Name> others(Mention mention, Name main) {
-    List<Name> names = new ArrayList<>(0);
+  static List<ParsedName> others(Mention mention, ParsedName main) {
+    List<ParsedName> names = new ArrayList<>(0);
     Matcher marker = marker(mention);
     if (marker != null) {
       String rest = mention.name().substring(marker.end());
@@ -79,15 +79,16 @@ final class DeclaredNames {
   }
 
   private static void add(
-      String text, boolean maiden, Mention.Type type, Name main, List<Name> names) {
-    if (names.size() == MAX_NAMES || Words.joined(text).isEmpty()) {
+      String text, boolean maiden, Mention.Type type, ParsedName main, List<ParsedName> names) {
+    if (names.size() == MAX_NAMES || WordNormalizer.joined(text).isEmpty()) {
       return;
     }
-    Name name = type == Mention.Type.PERSON ? Name.ofPerson(text) : Name.ofCompany(text);
+    ParsedName name =
+        type == Mention.Type.PERSON ? ParsedName.ofPerson(text) : ParsedName.ofCompany(text);
     if (maiden && name.words().size() == 1) {
       List<String> words = new ArrayList<>(main.words());
       words.set(words.size() - 1, name.words().get(0));
-      name = new Name(words, null, null, main.shape());
+      name = new ParsedName(words, null, null, main.shape());
     }
     if (!name.words().equals(main.words())) {
       names.add(name);

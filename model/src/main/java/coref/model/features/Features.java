@@ -17,12 +17,12 @@ import java.util.Set;
  * @param document of a person only: a company may be in millions, which its summary would list
  */
 public record Features(
-    Name name,
-    List<Name> otherNames,
+    ParsedName name,
+    List<ParsedName> otherNames,
     String birthDate,
     String identifier,
     String gender,
-    List<Field> fields,
+    List<TokenizedField> fields,
     String document) {
   private static final int MOST_FIELDS = 48;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
@@ -42,12 +42,13 @@ public record Features(
 
   private static Features read(Mention mention, boolean withFields) {
     boolean person = mention.type() == Mention.Type.PERSON;
-    Name name = Name.of(mention);
+    ParsedName name = ParsedName.of(mention);
     String birthDate = null;
     String identifier = null;
     String gender = name.gender();
-    List<Field> fields = new ArrayList<>(Math.min(MOST_FIELDS, mention.attrs().size()) + 1);
-    FieldReader reader = new FieldReader();
+    List<TokenizedField> fields =
+        new ArrayList<>(Math.min(MOST_FIELDS, mention.attrs().size()) + 1);
+    FieldTokenizer reader = new FieldTokenizer();
     for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
       String key = AttributeKeys.canonical(attribute.getKey());
       String value = attribute.getValue();
@@ -55,11 +56,11 @@ public record Features(
         continue;
       }
       if (person && key.equals("birth_date")) {
-        birthDate = Dates.digits(value);
+        birthDate = DateParser.digits(value);
       } else if (key.equals("identifier")) {
         identifier = identifier(value);
       } else if (person && key.equals("gender")) {
-        gender = GENDERS.getOrDefault(Words.joined(value), gender);
+        gender = GENDERS.getOrDefault(WordNormalizer.joined(value), gender);
       } else if (withFields && fields.size() < MOST_FIELDS) {
         addIfAny(reader.attribute(key, value), fields);
       }
@@ -69,9 +70,13 @@ public record Features(
         addIfAny(reader.context(mention.context(), name), fields);
       }
       birthDate =
-          person && birthDate == null ? Statements.birthDate(mention.context(), name) : birthDate;
+          person && birthDate == null
+              ? ContextFactExtractor.birthDate(mention.context(), name)
+              : birthDate;
       String stated =
-          identifier == null ? Statements.identifier(mention.context(), name, person) : null;
+          identifier == null
+              ? ContextFactExtractor.identifier(mention.context(), name, person)
+              : null;
       identifier = stated == null ? identifier : identifier(stated);
     }
     return new Features(
@@ -91,7 +96,7 @@ public record Features(
             && BLANKS.contains(value.toLowerCase(Locale.ROOT)));
   }
 
-  private static void addIfAny(Field field, List<Field> fields) {
+  private static void addIfAny(TokenizedField field, List<TokenizedField> fields) {
     if (field.tokens().length > 0) {
       fields.add(field);
     }
@@ -100,8 +105,8 @@ public record Features(
   /** How many distinct words its running texts have. */
   public int words() {
     int words = 0;
-    for (Field field : fields) {
-      words += field.shape() == Field.Shape.TEXT ? field.tokens().length : 0;
+    for (TokenizedField field : fields) {
+      words += field.shape() == TokenizedField.Kind.TEXT ? field.tokens().length : 0;
     }
     return words;
   }
@@ -113,7 +118,7 @@ public record Features(
 
   /** Without punctuation and leading zeros; null if nothing else is left, or it is a stand-in. */
   private static String identifier(String value) {
-    String code = Words.joined(value);
+    String code = WordNormalizer.joined(value);
     int start = 0;
     while (start < code.length() && code.charAt(start) == '0') {
       start++;

@@ -62,7 +62,8 @@ public final class Romanization {
         // "W" before a vowel is "v" (Wladimir), and otherwise a vowel itself (Fawzi).
         boolean vowel = letter == 'w' && !(at + 1 < word.length() && isVowel(word.charAt(at + 1)));
         append(
-            Words.isDigit(letter) ? letter : vowel ? VOWEL : LETTERS.charAt(letter - 'a'), folded);
+            WordNormalizer.isDigit(letter) ? letter : vowel ? VOWEL : LETTERS.charAt(letter - 'a'),
+            folded);
         at++;
       }
     }
@@ -83,7 +84,9 @@ public final class Romanization {
   }
 
   private static void append(char sound, StringBuilder folded) {
-    if (folded.isEmpty() || folded.charAt(folded.length() - 1) != sound || Words.isDigit(sound)) {
+    if (folded.isEmpty()
+        || folded.charAt(folded.length() - 1) != sound
+        || WordNormalizer.isDigit(sound)) {
       folded.append(sound);
     }
   }

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.Arrays;
 
 /**
- * The {@link Words} of one text after another, side by side without spaces. Most words are only
- * hashed, and never become strings.
+ * The {@link WordNormalizer} of one text after another, side by side without spaces. Most words are
+ * only hashed, and never become strings.
  */
 final class WordBuffer {
   private static final int LONGEST = 40;
@@ -32,7 +32,7 @@ final class WordBuffer {
   /** Reads the first {@code limit} words of a text. An apostrophe does not end a word. */
   WordBuffer read(String text, int limit) {
     if (!readAscii(text, limit)) {
-      readAscii(Scripts.toLatin(text), limit);
+      readAscii(Transliteration.toLatin(text), limit);
     }
     return this;
   }

@@ -3,10 +3,10 @@ package coref.model.fitting;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
-import coref.model.comparison.Marks;
+import coref.model.comparison.IdfKeys;
 import coref.model.factors.Weights;
-import coref.model.features.Field;
-import coref.model.features.Name;
+import coref.model.features.ParsedName;
+import coref.model.features.TokenizedField;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -18,9 +18,9 @@ import java.util.function.DoubleUnaryOperator;
  * that it has under three times, and among a billion mentions those have from one bearer to tens of
  * thousands.
  *
- * <p>It is built in three steps, each in bounded memory: a {@link Counter} for each share of the
- * mentions; a {@link Counter} for each share of the words, which adds up what the former found and
- * {@linkplain Counter#commonest keeps the commonest}; and this, which merges those.
+ * <p>It is built in three steps, each in bounded memory: a {@link WordCounter} for each share of
+ * the mentions; a {@link WordCounter} for each share of the words, which adds up what the former
+ * found and {@linkplain WordCounter#commonest keeps the commonest}; and this, which merges those.
  */
 public final class WordCounts {
   /** Of both types. Each takes eight bytes of the model. */
@@ -43,7 +43,7 @@ public final class WordCounts {
    * that it was seen in (linear counting). So counts can be added, and one much-named entity does
    * not pass for many.
    */
-  public static final class Counter {
+  public static final class WordCounter {
     /** A share of the mentions that has more words than this counts the first that it meets. */
     private static final int MAX_WORDS = 1 << 20;
 
@@ -65,11 +65,11 @@ public final class WordCounts {
     public void offer(Mention mention) {
       int type = mention.type().ordinal();
       mentions[type]++;
-      Name name = Name.of(mention);
-      long whole = Marks.wholeName(name.words(), mention.type() == Mention.Type.PERSON);
+      ParsedName name = ParsedName.of(mention);
+      long whole = IdfKeys.wholeName(name.words(), mention.type() == Mention.Type.PERSON);
       long count = 1L << NAME_BITS | 1L << Math.floorMod(Hashes.of(whole, 0), NAME_BITS);
       for (String word : name.words()) {
-        long key = (Field.token(Marks.WORD, word) & ~1L) | type;
+        long key = (TokenizedField.token(IdfKeys.WORD, word) & ~1L) | type;
         if (counts.size() < MAX_WORDS || counts.containsKey(key)) {
           add(key, count);
         }
@@ -91,7 +91,7 @@ public final class WordCounts {
      * that were added, if these are one of so many equal shares of all words.
      */
     public byte[] commonest(int shares) {
-      long[] sorted = counts.values().longStream().map(Counter::mentionsOf).sorted().toArray();
+      long[] sorted = counts.values().longStream().map(WordCounter::mentionsOf).sorted().toArray();
       int room = MAX_LISTED / shares;
       long least =
           Math.max(MIN_MENTIONS, sorted.length > room ? sorted[sorted.length - room - 1] + 1 : 0);
@@ -129,7 +129,7 @@ public final class WordCounts {
     return out.toBytes();
   }
 
-  /** Adds what {@link Counter#commonest} wrote. */
+  /** Adds what {@link WordCounter#commonest} wrote. */
   public void merge(byte[] share) {
     ByteReader in = new ByteReader(share);
     for (long[] sums : new long[][] {mentions, unlisted, unlistedSquares}) {

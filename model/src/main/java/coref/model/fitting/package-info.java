@@ -1,5 +1,5 @@
 /**
- * Estimates the weights without labels, from a sample and a guess at its entities. {@link Fit} is
- * the M step of hard EM, and calls one estimator for each kind of weight.
+ * Estimates the weights without labels, from a sample and a guess at its entities. {@link
+ * WeightEstimator} is the M step of hard EM, and calls one estimator for each kind of weight.
  */
 package coref.model.fitting;

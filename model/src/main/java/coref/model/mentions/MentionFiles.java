@@ -27,7 +27,7 @@ public final class MentionFiles {
   public static long read(String name, InputStream in, Consumer<Mention> consumer)
       throws IOException {
     long count = 0;
-    Lines lines = new Lines(in);
+    LineReader lines = new LineReader(in);
     try {
       for (; lines.next(); count++) {
         consumer.accept(lines.mention());

@@ -9,39 +9,42 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeaturesTest {
-  private static final Name MARIA = Name.ofPerson("Maria Okafor");
-  private static final Name ZENITH = Name.ofCompany("Zenith Ltd");
+  private static final ParsedName MARIA = ParsedName.ofPerson("Maria Okafor");
+  private static final ParsedName ZENITH = ParsedName.ofCompany("Zenith Ltd");
 
   @Test
   void anItemIsTheSameAloneAndInAList() {
-    long alone = new FieldReader().attribute("classes", "H04B").tokens()[0];
-    assertThat(new FieldReader().attribute("classes", "G06K; h04b").tokens()).contains(alone);
+    long alone = new FieldTokenizer().attribute("classes", "H04B").tokens()[0];
+    assertThat(new FieldTokenizer().attribute("classes", "G06K; h04b").tokens()).contains(alone);
   }
 
   @Test
   void aPileOfMarksOnOneLetterIsCutShortAndTheTextAfterItIsRead() {
     String piled = "a" + "\u0301".repeat(1000) + "\u0316".repeat(1000) + " Lee";
-    assertThat(Scripts.withoutPiles(piled)).hasSizeLessThan(40);
-    assertThat(Words.of(piled, 5)).containsExactly("a", "lee");
+    assertThat(Transliteration.withoutPiles(piled)).hasSizeLessThan(40);
+    assertThat(WordNormalizer.of(piled, 5)).containsExactly("a", "lee");
   }
 
   /** If either were quadratic, one such mention would hold an epoch up for hours. */
   @Test
   void aMegabyteOfDigitsOrOfLoneLettersIsReadInPassing() {
-    assertThat(Statements.identifier("number " + "1".repeat(1 << 20) + "a", ZENITH, false))
+    assertThat(
+            ContextFactExtractor.identifier("number " + "1".repeat(1 << 20) + "a", ZENITH, false))
         .isNull();
-    assertThat(Name.ofCompany("Apex Ltd (" + "a ".repeat(1 << 19)).words()).containsExactly("apex");
+    assertThat(ParsedName.ofCompany("Apex Ltd (" + "a ".repeat(1 << 19)).words())
+        .containsExactly("apex");
   }
 
   @Test
   void splittingWordsDoesNotMakeANameTooLong() {
-    assertThat(Name.ofPerson("Abdulrahman ".repeat(30)).words()).hasSize(Name.MOST_WORDS);
+    assertThat(ParsedName.ofPerson("Abdulrahman ".repeat(30)).words())
+        .hasSize(ParsedName.MOST_WORDS);
   }
 
   /** Unicode 15 made this letter lower case, so Java 17 and Java 25 disagree on it. */
   @Test
   void theOrderOfANameDoesNotDependOnTheJvmsTables() {
-    assertThat(Name.ofPerson("A\u10fcCD John").words()).endsWith("john");
+    assertThat(ParsedName.ofPerson("A\u10fcCD John").words()).endsWith("john");
   }
 
   @ParameterizedTest
@@ -79,7 +82,7 @@ class FeaturesTest {
           0001-01-01     |
           """)
   void datesAreReadInTheUsualLayouts(String text, String digits) {
-    assertThat(Dates.digits(text)).isEqualTo(digits);
+    assertThat(DateParser.digits(text)).isEqualTo(digits);
   }
 
   @ParameterizedTest
@@ -99,7 +102,7 @@ class FeaturesTest {
           Maria Okafor met David Okafor, born 3 May 1999   |
           """)
   void aDateOfBirthIsFoundInText(String text, String digits) {
-    assertThat(Statements.birthDate(text, MARIA)).isEqualTo(digits);
+    assertThat(ContextFactExtractor.birthDate(text, MARIA)).isEqualTo(digits);
   }
 
   @ParameterizedTest
@@ -116,7 +119,7 @@ class FeaturesTest {
           a subsidiary of Nadir (number 01234567)       |
           """)
   void anIdentifierIsFoundInText(String text, String code) {
-    assertThat(Statements.identifier(text, ZENITH, false)).isEqualTo(code);
+    assertThat(ContextFactExtractor.identifier(text, ZENITH, false)).isEqualTo(code);
   }
 
   @ParameterizedTest
@@ -130,15 +133,15 @@ class FeaturesTest {
           signed for Zenith, company number 01234567           |
           """)
   void aPersonDoesNotTakeACompanysIdentifier(String text, String code) {
-    assertThat(Statements.identifier(text, MARIA, true)).isEqualTo(code);
+    assertThat(ContextFactExtractor.identifier(text, MARIA, true)).isEqualTo(code);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"John Smith Jr", "John Smith, Jr.", "Smith, John, Jr.", "Dr. John Smith Junior"})
   void aGenerationIsNoPartOfTheName(String text) {
-    assertThat(Name.ofPerson(text))
-        .isEqualTo(new Name(List.of("john", "smith"), "jr", null, Name.Shape.PLAIN));
+    assertThat(ParsedName.ofPerson(text))
+        .isEqualTo(new ParsedName(List.of("john", "smith"), "jr", null, ParsedName.NameForm.PLAIN));
   }
 
   @ParameterizedTest
@@ -147,7 +150,7 @@ class FeaturesTest {
     "smith,msiht,2", "smith,myth,2", "smith,sxmitxh,2", "smith,jones,3", "smith,sm,3"
   })
   void slipsAreCountedUpToALimit(String one, String other, int slips) {
-    assertThat(Typos.between(one, other, 2)).isEqualTo(slips);
-    assertThat(Typos.between(other, one, 1)).isEqualTo(Math.min(slips, 2));
+    assertThat(EditDistance.between(one, other, 2)).isEqualTo(slips);
+    assertThat(EditDistance.between(other, one, 1)).isEqualTo(Math.min(slips, 2));
   }
 }

@@ -3,7 +3,7 @@ package coref.model.mentions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.Register;
+import coref.model.TestRegister;
 import coref.model.codec.ByteWriter;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class MentionJsonTest {
   @Test
   void theShortCutForPlainLinesAgreesWithTheFullParser() {
-    Random random = new Random(Register.seed());
+    Random random = new Random(TestRegister.seed());
     byte[] plain =
         """
         {"id":"a", "doc":"d","type":"person","name":"Zoë 王",\

@@ -1,6 +1,6 @@
 package coref.query.index;
 
-import coref.inference.schema.Ids;
+import coref.inference.schema.EntityIds;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
@@ -13,7 +13,8 @@ import java.util.Locale;
  * @param mentions how many it was created with, or how many left it
  * @param into where those that left went, the largest share first
  */
-public record EntityChange(long epoch, Kind kind, long entity, long mentions, List<Share> into) {
+public record EntityChange(
+    long epoch, Kind kind, long entity, long mentions, List<Destination> into) {
   public enum Kind {
     /** The id is new. */
     CREATED,
@@ -34,21 +35,21 @@ public record EntityChange(long epoch, Kind kind, long entity, long mentions, Li
   }
 
   /** So many mentions, which went to this entity. */
-  public record Share(long entity, long mentions) {}
+  public record Destination(long entity, long mentions) {}
 
   /** In the order in which an epoch's changes are listed. */
   public static final List<Kind> KINDS = List.of(Kind.values());
 
   void writeTo(ByteWriter out) {
-    out.varint(Ids.flip(entity)).varint(mentions);
-    into.forEach(share -> out.varint(Ids.flip(share.entity)).varint(share.mentions));
+    out.varint(EntityIds.flip(entity)).varint(mentions);
+    into.forEach(share -> out.varint(EntityIds.flip(share.entity)).varint(share.mentions));
   }
 
   public static EntityChange readFrom(long epoch, Kind kind, ByteReader in) {
     EntityChange change =
-        new EntityChange(epoch, kind, Ids.flip(in.varint()), in.varint(), new ArrayList<>(0));
+        new EntityChange(epoch, kind, EntityIds.flip(in.varint()), in.varint(), new ArrayList<>(0));
     for (long left = kind == Kind.CREATED ? 0 : change.mentions; left > 0; ) {
-      Share share = new Share(Ids.flip(in.varint()), in.varint());
+      Destination share = new Destination(EntityIds.flip(in.varint()), in.varint());
       change.into.add(share);
       left -= share.mentions;
     }

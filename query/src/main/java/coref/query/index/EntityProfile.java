@@ -1,9 +1,9 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
-import coref.inference.schema.Ids;
+import coref.inference.schema.EntityIds;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
@@ -25,14 +25,14 @@ public final class EntityProfile {
 
   private final long entity;
   private final TermCounts terms;
-  private List<Highlight> highlights;
+  private List<PreviewAttribute> highlights;
   private long size;
 
   /** Empty if all the mentions that had it have left, and none has joined since. */
-  private Spelling shown;
+  private NameSpelling shown;
 
   /** Its size is 0 if the id is retired or unknown. */
-  public EntityProfile(Rows rows, long entity) {
+  public EntityProfile(RowReader rows, long entity) {
     this.entity = entity;
     this.terms = new TermCounts(rows, entity);
     byte[] row = rows.get(TABLE, entity);
@@ -43,8 +43,8 @@ public final class EntityProfile {
     ByteReader in = new ByteReader(row);
     long header = in.varint();
     size = header >>> 2;
-    shown = new Spelling(TypeBit.in(header), in.string());
-    highlights = Highlight.read(in);
+    shown = new NameSpelling(TypeBit.in(header), in.string());
+    highlights = PreviewAttribute.read(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
@@ -61,17 +61,17 @@ public final class EntityProfile {
     return true;
   }
 
-  /** The name may be empty: see {@link coref.query.EntityPage#withName}. */
-  public Entity describe() {
+  /** The name may be empty: see {@link coref.query.EntityPageReader#withName}. */
+  public EntityPreview describe() {
     Map<String, String> attrs = new LinkedHashMap<>();
     highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
-    return new Entity(Ids.format(entity), shown.type(), shown.text(), size, attrs);
+    return new EntityPreview(EntityIds.format(entity), shown.type(), shown.text(), size, attrs);
   }
 
   /** Applies the contributions, and writes the profile. */
-  void update(Shard shard, List<Contribution> contributions) {
+  void update(Shard shard, List<ProfileDelta> contributions) {
     boolean anyLeft = false;
-    for (Contribution mentions : contributions) {
+    for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
       terms.add(mentions.spelling().term(), mentions.mentions());
       for (int i = 0; i < mentions.terms().length; i++) {
@@ -85,21 +85,21 @@ public final class EntityProfile {
     save(shard);
   }
 
-  private void chooseShown(List<Contribution> contributions, boolean anyLeft) {
+  private void chooseShown(List<ProfileDelta> contributions, boolean anyLeft) {
     if (anyLeft && shown != null) {
       highlights.removeIf(highlight -> terms.count(highlight.term()) == 0);
-      shown = terms.count(shown.term()) == 0 ? new Spelling(shown.type(), "") : shown;
+      shown = terms.count(shown.term()) == 0 ? new NameSpelling(shown.type(), "") : shown;
     }
-    for (Contribution mentions : contributions) {
+    for (ProfileDelta mentions : contributions) {
       shown = isBetter(mentions.spelling()) ? mentions.spelling() : shown;
       mentions.highlights().forEach(highlight -> highlight.compete(highlights, terms::count));
     }
-    highlights.sort(Highlight.ORDER);
-    highlights = highlights.subList(0, Math.min(highlights.size(), Highlight.SHOWN));
+    highlights.sort(PreviewAttribute.ORDER);
+    highlights = highlights.subList(0, Math.min(highlights.size(), PreviewAttribute.SHOWN));
   }
 
   /** Between spellings that are used equally often, the longer says more. */
-  private boolean isBetter(Spelling rival) {
+  private boolean isBetter(NameSpelling rival) {
     if (shown == null || rival.equals(shown)) {
       return shown == null;
     }
@@ -116,7 +116,7 @@ public final class EntityProfile {
     ByteWriter row = new ByteWriter(256);
     if (size > 0) {
       row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
-      Highlight.write(highlights, row.string(shown.text()));
+      PreviewAttribute.write(highlights, row.string(shown.text()));
     }
     terms.save(shard, row);
     if (size > 0) {

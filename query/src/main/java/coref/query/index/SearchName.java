@@ -52,7 +52,7 @@ public final class SearchName {
   }
 
   public static SearchName of(String spelling) {
-    List<String> words = SearchWords.of(spelling);
+    List<String> words = SearchTokenizer.of(spelling);
     if (words.isEmpty()) {
       return new SearchName(List.of(spelling.replaceAll("\\s", "")));
     }
@@ -133,7 +133,7 @@ public final class SearchName {
 
   static boolean isMistypedMinor(String word) {
     return MINOR.stream()
-        .anyMatch(minor -> minor.length() > 2 && SearchWords.oneTypoApart(word, minor));
+        .anyMatch(minor -> minor.length() > 2 && SearchTokenizer.oneTypoApart(word, minor));
   }
 
   /**
@@ -142,7 +142,7 @@ public final class SearchName {
    * names may have major words left over.
    */
   public int score(SearchName other) {
-    Pairing pairing = new Pairing(words, other.words);
+    WordPairing pairing = new WordPairing(words, other.words);
     int equal = pairing.pairOff(String::equals);
     int typos = pairing.pairOff(SearchName::isTypo);
     int initials = pairing.pairOff(SearchName::isInitial);
@@ -159,7 +159,7 @@ public final class SearchName {
   }
 
   private static boolean isTypo(String a, String b) {
-    return Math.min(a.length(), b.length()) > 1 && SearchWords.oneTypoApart(a, b);
+    return Math.min(a.length(), b.length()) > 1 && SearchTokenizer.oneTypoApart(a, b);
   }
 
   private static boolean isInitial(String a, String b) {
@@ -175,13 +175,13 @@ public final class SearchName {
   }
 
   /** Two lists of words, and a bit for each word that has found its partner. */
-  private static final class Pairing {
+  private static final class WordPairing {
     private final List<String> myWords;
     private final List<String> theirWords;
     private long mine;
     private long theirs;
 
-    Pairing(List<String> myWords, List<String> theirWords) {
+    WordPairing(List<String> myWords, List<String> theirWords) {
       this.myWords = myWords;
       this.theirWords = theirWords;
     }

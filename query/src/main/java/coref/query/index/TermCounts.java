@@ -1,6 +1,6 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
@@ -12,8 +12,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
 /**
- * How many of an entity's mentions have each of their {@link Terms}. With counts a mention leaves
- * at the cost of joining, and no other mention is read.
+ * How many of an entity's mentions have each of their {@link AttributeTerms}. With counts a mention
+ * leaves at the cost of joining, and no other mention is read.
  *
  * <p>The first terms lie in the entity's profile, as 23-bit fingerprints in the order in which they
  * came, so that a changed row is a short patch. Each further term has a row of its own under all of
@@ -27,7 +27,7 @@ final class TermCounts {
   private static final int HAS_COUNT = 1 << 23;
   private static final byte[] ONCE = {};
 
-  private final Rows rows;
+  private final RowReader rows;
   private final long entity;
   private int[] fingerprints = new int[32];
   private int[] counts = new int[32];
@@ -37,7 +37,7 @@ final class TermCounts {
   /** The present counts of the overflow rows that were changed, by their keys. Mostly null. */
   private Long2LongMap changed;
 
-  TermCounts(Rows rows, long entity) {
+  TermCounts(RowReader rows, long entity) {
     this.rows = rows;
     this.entity = entity;
   }

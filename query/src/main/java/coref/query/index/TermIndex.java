@@ -1,10 +1,10 @@
 package coref.query.index;
 
-import static coref.query.index.NamesakeList.END;
-import static coref.query.index.NamesakeList.POSITION_BITS;
+import static coref.query.index.NamePostingList.END;
+import static coref.query.index.NamePostingList.POSITION_BITS;
 
 import coref.inference.dataflow.MemoryBudget;
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 
 /**
- * An inverted index for each very long {@link NamesakeList}: from a term of a mention with that
+ * An inverted index for each very long {@link NamePostingList}: from a term of a mention with that
  * name to the position of the mention's entity. A row is only a key: 27 bits of a hash of the list
  * and the term, and then the position.
  *
@@ -32,7 +32,7 @@ final class TermIndex {
   private static final byte[] EMPTY = {};
 
   /** All the positions before {@code next} that may hold an entity with the terms. */
-  record Positions(LongSortedSet sorted, long next) {}
+  record PostingPositions(LongSortedSet sorted, long next) {}
 
   private TermIndex() {}
 
@@ -48,12 +48,12 @@ final class TermIndex {
    * positions reach furthest. Those that have any one rare term are added, since the entity may
    * have the other terms under another name.
    */
-  static Positions find(Rows rows, long list, long[] terms, long from) {
-    Positions unknown = scan(rows, list, UNKNOWN_TERMS, from);
+  static PostingPositions find(RowReader rows, long list, long[] terms, long from) {
+    PostingPositions unknown = scan(rows, list, UNKNOWN_TERMS, from);
     LongSortedSet found = new LongRBTreeSet(unknown.sorted);
-    Positions rarest = null;
+    PostingPositions rarest = null;
     for (long term : terms) {
-      Positions some = scan(rows, list, code(term), from);
+      PostingPositions some = scan(rows, list, code(term), from);
       if (some.sorted.size() <= RARE) {
         found.addAll(some.sorted);
       }
@@ -65,10 +65,10 @@ final class TermIndex {
     }
     found.addAll(rarest.sorted);
     long next = Math.min(rarest.next, unknown.next);
-    return new Positions(found.headSet(next), next);
+    return new PostingPositions(found.headSet(next), next);
   }
 
-  private static Positions scan(Rows rows, long list, int code, long from) {
+  private static PostingPositions scan(RowReader rows, long list, int code, long from) {
     LongSortedSet found = new LongRBTreeSet();
     long first = firstKey(list, code);
     rows.scan(
@@ -76,7 +76,7 @@ final class TermIndex {
         first | from,
         first | (END - 1),
         (key, row) -> found.add(key - first) && found.size() <= MAX_SCANNED);
-    return new Positions(found, found.size() > MAX_SCANNED ? found.lastLong() : END);
+    return new PostingPositions(found, found.size() > MAX_SCANNED ? found.lastLong() : END);
   }
 
   private static long firstKey(long list, int code) {
@@ -84,16 +84,16 @@ final class TermIndex {
   }
 
   /** Collects a task's entries, and writes them in order. */
-  static final class Writer {
+  static final class EntryWriter {
     private final MemoryBudget budget;
     private final LongArrayList keys = new LongArrayList();
 
-    Writer(MemoryBudget budget) {
+    EntryWriter(MemoryBudget budget) {
       this.budget = budget;
     }
 
-    void add(long list, Posting posting) {
-      long position = NamesakeList.position(posting.entity());
+    void add(long list, NamePostingDelta posting) {
+      long position = NamePostingList.position(posting.entity());
       for (int code : posting.codes()) {
         keys.add(firstKey(list, code) | position);
       }
@@ -101,7 +101,7 @@ final class TermIndex {
     }
 
     void addWithUnknownTerms(long list, long entity) {
-      keys.add(firstKey(list, UNKNOWN_TERMS) | NamesakeList.position(entity));
+      keys.add(firstKey(list, UNKNOWN_TERMS) | NamePostingList.position(entity));
     }
 
     void save(Shard shard) {

@@ -1,5 +1,6 @@
 /**
- * The requests that one shard can answer with a bounded number of reads. Each {@link ShardQuestion}
- * holds both ends of its wire format; {@link Asker} sends it, and {@link ShardAnswers} replies.
+ * The requests that one shard can answer with a bounded number of reads. Each {@link ShardQuery}
+ * holds both ends of its wire format; {@link ShardClient} sends it, and {@link ShardQueryHandler}
+ * replies.
  */
 package coref.query.shard;

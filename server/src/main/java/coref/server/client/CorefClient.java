@@ -50,15 +50,16 @@ public final class CorefClient {
   private static final Duration FIRST_CONTACT = Duration.ofSeconds(10);
 
   /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
-  public record Acknowledger(URI url, String gateway) {}
+  public record AcknowledgingGateway(URI url, String gateway) {}
 
   /** What a stream's pace and a body's destination are, for one kind of request. */
-  private record Receiver(BodyHandler<byte[]> handler, LongSupplier progress) {
-    static final Receiver IN_MEMORY = new Receiver(BodyHandlers.ofByteArray(), () -> 0);
+  private record ResponseReceiver(BodyHandler<byte[]> handler, LongSupplier progress) {
+    static final ResponseReceiver IN_MEMORY =
+        new ResponseReceiver(BodyHandlers.ofByteArray(), () -> 0);
   }
 
   private final HttpClient http;
-  private final Gateways gateways;
+  private final GatewayBalancer gateways;
   private final String token;
   private final Duration patience;
   private volatile boolean reached;
@@ -76,7 +77,7 @@ public final class CorefClient {
 
   private CorefClient(HttpClient http, List<URI> urls, String token, Duration patience) {
     this.http = http;
-    this.gateways = new Gateways(urls.stream().map(CorefClient::checked).toList());
+    this.gateways = new GatewayBalancer(urls.stream().map(CorefClient::checked).toList());
     this.token = token;
     this.patience = patience;
   }
@@ -101,14 +102,14 @@ public final class CorefClient {
 
   /** The answer to a path with its query, such as {@code /v1/snapshots/latest}. */
   public JsonNode get(String path) throws IOException, InterruptedException {
-    return JSON.readTree(send(path, HttpRequest.newBuilder(), Receiver.IN_MEMORY).body());
+    return JSON.readTree(send(path, HttpRequest.newBuilder(), ResponseReceiver.IN_MEMORY).body());
   }
 
   /** The same, or empty for a 404. */
   public Optional<JsonNode> find(String path) throws IOException, InterruptedException {
     try {
       return Optional.of(get(path));
-    } catch (RefusedException e) {
+    } catch (ErrorResponseException e) {
       if (e.status() == 404) {
         return Optional.empty();
       }
@@ -121,19 +122,20 @@ public final class CorefClient {
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
-  public Acknowledger ingest(byte[] lines) throws IOException, InterruptedException {
+  public AcknowledgingGateway ingest(byte[] lines) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Content-Type", "application/x-ndjson")
             .POST(BodyPublishers.ofByteArray(lines));
     String path = "/v1/mentions";
-    HttpResponse<byte[]> response = send(path, request, Receiver.IN_MEMORY);
+    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.IN_MEMORY);
     String url = response.uri().toString();
     URI gateway = URI.create(url.substring(0, url.length() - path.length()));
     if (!parse(response.body()).has("acknowledged")) {
-      throw new RefusedException(gateway, response.statusCode(), MissingNode.getInstance());
+      throw new ErrorResponseException(gateway, response.statusCode(), MissingNode.getInstance());
     }
-    return new Acknowledger(gateway, response.headers().firstValue("Coref-Gateway").orElse(""));
+    return new AcknowledgingGateway(
+        gateway, response.headers().firstValue("Coref-Gateway").orElse(""));
   }
 
   public void requestRefit() throws IOException, InterruptedException {
@@ -147,11 +149,11 @@ public final class CorefClient {
 
   JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body));
-    return parse(send(path, request, Receiver.IN_MEMORY).body());
+    return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {
-    return parse(send(path, HttpRequest.newBuilder().DELETE(), Receiver.IN_MEMORY).body());
+    return parse(send(path, HttpRequest.newBuilder().DELETE(), ResponseReceiver.IN_MEMORY).body());
   }
 
   /** Saves an answer in a file. A stream that breaks is fetched again from its start. */
@@ -163,10 +165,11 @@ public final class CorefClient {
                     BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING),
                     f -> new byte[0])
                 : BodySubscribers.ofByteArray();
-    send(path, HttpRequest.newBuilder(), new Receiver(toFile, file.toFile()::length));
+    send(path, HttpRequest.newBuilder(), new ResponseReceiver(toFile, file.toFile()::length));
   }
 
-  private HttpResponse<byte[]> send(String path, HttpRequest.Builder request, Receiver receiver)
+  private HttpResponse<byte[]> send(
+      String path, HttpRequest.Builder request, ResponseReceiver receiver)
       throws IOException, InterruptedException {
     request.header("Authorization", "Bearer " + token);
     long failingSince = 0;
@@ -197,7 +200,7 @@ public final class CorefClient {
   }
 
   private static boolean isFinal(IOException failure) {
-    return failure instanceof RefusedException refused
+    return failure instanceof ErrorResponseException refused
         && refused.status() < 500
         && refused.status() != 408;
   }
@@ -208,7 +211,7 @@ public final class CorefClient {
 
   /** Returns a success or a 429. */
   private HttpResponse<byte[]> attempt(
-      URI gateway, String path, HttpRequest.Builder request, Receiver receiver)
+      URI gateway, String path, HttpRequest.Builder request, ResponseReceiver receiver)
       throws IOException, InterruptedException {
     CompletableFuture<HttpResponse<byte[]>> exchange =
         http.sendAsync(request.uri(URI.create(gateway + path)).build(), receiver.handler);
@@ -226,7 +229,7 @@ public final class CorefClient {
     }
     reached = true;
     if (response.statusCode() / 100 != 2 && response.statusCode() != 429) {
-      throw new RefusedException(gateway, response.statusCode(), parse(response.body()));
+      throw new ErrorResponseException(gateway, response.statusCode(), parse(response.body()));
     }
     return response;
   }

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.mentions.Lines;
-import coref.store.export.Export;
+import coref.model.mentions.LineReader;
 import coref.store.export.ExportFile;
-import coref.store.export.Verifier;
-import coref.store.restore.Chunk;
-import coref.store.restore.Submission;
+import coref.store.export.ExportFolder;
+import coref.store.export.ExportVerifier;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.StagedChunk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,9 +49,9 @@ public final class RestoreClient {
    *
    * @param above an epoch to go on above, besides the export's
    */
-  public JsonNode restore(List<Path> folders, Verifier verifier, long above)
+  public JsonNode restore(List<Path> folders, ExportVerifier verifier, long above)
       throws IOException, InterruptedException {
-    Export first = new Export(folders.get(0));
+    ExportFolder first = new ExportFolder(folders.get(0));
     String export = nameOf(first, above);
     if (!isUnderWay(export)) {
       if (folders.size() != first.header().parts()) {
@@ -63,29 +63,30 @@ public final class RestoreClient {
       verifier.verify(folders, first.canBeScored());
       abort();
       for (Path folder : folders) {
-        send(new Export(folder), above);
+        send(new ExportFolder(folder), above);
       }
     }
     return await(first, export);
   }
 
   /** The same while other machines upload the other slices. Empty if some are still to come. */
-  public Optional<JsonNode> restoreSome(List<Path> folders, Verifier verifier, long above)
+  public Optional<JsonNode> restoreSome(List<Path> folders, ExportVerifier verifier, long above)
       throws IOException, InterruptedException {
-    Export first = new Export(folders.get(0));
+    ExportFolder first = new ExportFolder(folders.get(0));
     String export = nameOf(first, above);
     boolean complete = isUnderWay(export);
     for (int i = 0; i < folders.size() && !complete; i++) {
       progress.accept("Checking " + folders.get(i));
       verifier.verifySlice(folders.get(i));
-      complete = send(new Export(folders.get(i)), above);
+      complete = send(new ExportFolder(folders.get(i)), above);
     }
     return complete ? Optional.of(await(first, export)) : Optional.empty();
   }
 
-  private static String nameOf(Export slice, long above) throws IOException {
-    Export.Header header = slice.header();
-    return new Submission(header.claim(), header.part(), header.parts(), above, List.of()).export();
+  private static String nameOf(ExportFolder slice, long above) throws IOException {
+    ExportFolder.Header header = slice.header();
+    return new RestoreSubmission(header.claim(), header.part(), header.parts(), above, List.of())
+        .export();
   }
 
   /**
@@ -126,13 +127,13 @@ public final class RestoreClient {
   }
 
   /** Returns whether the service now has every slice. */
-  private boolean send(Export slice, long above) throws IOException, InterruptedException {
-    Export.Header header = slice.header();
-    List<Chunk> chunks = Collections.synchronizedList(new ArrayList<>());
-    try (Parallel uploads = new Parallel(UPLOADS)) {
+  private boolean send(ExportFolder slice, long above) throws IOException, InterruptedException {
+    ExportFolder.Header header = slice.header();
+    List<StagedChunk> chunks = Collections.synchronizedList(new ArrayList<>());
+    try (ParallelTasks uploads = new ParallelTasks(UPLOADS)) {
       Uploader uploader = (kind, body) -> uploads.start(() -> chunks.add(upload(kind, body)));
       if (header.part() == 0 && header.claim().model() != null) {
-        uploader.upload(Chunk.MODEL, Files.readAllBytes(slice.folder().resolve("model")));
+        uploader.upload(StagedChunk.MODEL, Files.readAllBytes(slice.folder().resolve("model")));
       }
       for (ExportFile kind : ExportFile.values()) {
         for (Path file : slice.files(kind)) {
@@ -142,12 +143,12 @@ public final class RestoreClient {
       uploads.awaitAll();
     }
     progress.accept("Uploaded " + slice.folder());
-    Submission submission =
-        new Submission(header.claim(), header.part(), header.parts(), above, chunks);
+    RestoreSubmission submission =
+        new RestoreSubmission(header.claim(), header.part(), header.parts(), above, chunks);
     try {
       String state = client.post(PATH, JSON.writeValueAsString(submission)).path("state").asText();
       return !state.equals("receiving");
-    } catch (RefusedException e) {
+    } catch (ErrorResponseException e) {
       // An earlier try, whose answer was lost, may have been restored since.
       if (e.status() == 409
           && client.get(PATH).path("export").asText().equals(submission.export())) {
@@ -165,10 +166,10 @@ public final class RestoreClient {
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (InputStream in = Files.newInputStream(file)) {
-      for (Lines lines = Export.lines(in); lines.next(); ) {
+      for (LineReader lines = ExportFolder.lines(in); lines.next(); ) {
         body.writeBytes(lines.bytes());
         body.write('\n');
-        if (body.size() >= Chunk.TARGET_BYTES) {
+        if (body.size() >= StagedChunk.TARGET_BYTES) {
           uploader.upload(kind.label(), body.toByteArray());
           body.reset();
         }
@@ -179,17 +180,18 @@ public final class RestoreClient {
     }
   }
 
-  private Chunk upload(String kind, byte[] body) throws IOException, InterruptedException {
-    return JSON.treeToValue(client.post(PATH + "/" + kind, body), Chunk.class);
+  private StagedChunk upload(String kind, byte[] body) throws IOException, InterruptedException {
+    return JSON.treeToValue(client.post(PATH + "/" + kind, body), StagedChunk.class);
   }
 
   /** Returns the first snapshot that holds the export, or a later one. */
-  private JsonNode await(Export first, String export) throws IOException, InterruptedException {
+  private JsonNode await(ExportFolder first, String export)
+      throws IOException, InterruptedException {
     progress.accept("The service has the whole export, and is building its tables.");
     if (!first.header().has(ExportFile.REDIRECTS)) {
       progress.accept("The version that wrote this export left out redirects and conflicts.");
     }
-    FailureWatch failures = new FailureWatch(client, FAILING_TIMEOUT);
+    EpochFailureMonitor failures = new EpochFailureMonitor(client, FAILING_TIMEOUT);
     String told = null;
     for (long seenAt = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
       JsonNode answer = client.get(PATH);

@@ -1,35 +1,35 @@
 package coref.server.gateway;
 
-import static coref.server.gateway.http.Role.ADMIN;
-import static coref.server.gateway.http.Role.READ;
-import static coref.server.gateway.http.Role.WRITE;
+import static coref.server.gateway.http.TokenRole.ADMIN;
+import static coref.server.gateway.http.TokenRole.READ;
+import static coref.server.gateway.http.TokenRole.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.query.SnapshotReader;
+import coref.server.BoundedThreadPool;
 import coref.server.EventLoop;
-import coref.server.Pool;
 import coref.server.gateway.backend.Deployment;
-import coref.server.gateway.backend.Epochs;
-import coref.server.gateway.backend.Metrics;
-import coref.server.gateway.endpoints.Changes;
+import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.endpoints.ChangeFeedEndpoint;
 import coref.server.gateway.endpoints.DecisionEndpoints;
-import coref.server.gateway.endpoints.Explanations;
-import coref.server.gateway.endpoints.Ingest;
-import coref.server.gateway.endpoints.Operations;
-import coref.server.gateway.endpoints.Pages;
-import coref.server.gateway.endpoints.QuarantineListing;
-import coref.server.gateway.endpoints.Queries;
-import coref.server.gateway.endpoints.Reconciliation;
+import coref.server.gateway.endpoints.ExplanationEndpoint;
+import coref.server.gateway.endpoints.IngestEndpoint;
+import coref.server.gateway.endpoints.OperationsEndpoints;
+import coref.server.gateway.endpoints.QuarantineEndpoint;
+import coref.server.gateway.endpoints.QueryEndpoints;
+import coref.server.gateway.endpoints.ReconciliationEndpoint;
 import coref.server.gateway.endpoints.RestoreEndpoints;
 import coref.server.gateway.endpoints.SalvageEndpoints;
-import coref.server.gateway.endpoints.Scorers;
-import coref.server.gateway.endpoints.Snapshots;
-import coref.server.gateway.http.Connections;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Listener;
+import coref.server.gateway.endpoints.ScoringExecutor;
+import coref.server.gateway.endpoints.SnapshotEndpoints;
+import coref.server.gateway.endpoints.StaticPages;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.ConnectionLimiter;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
+import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Route;
-import coref.server.gateway.http.Tokens;
-import coref.server.gateway.http.Uploads;
 import coref.store.export.ExportFile;
 import coref.store.snapshot.Manifest;
 import io.vertx.core.http.HttpServer;
@@ -45,37 +45,39 @@ public final class Gateway implements AutoCloseable {
   private static final int MAX_URL_BYTES = 8192;
   private static final long SWEEP_MILLIS = 1000;
 
-  private final Pool blocking = new Pool("gateway", 4);
-  private final Metrics metrics = new Metrics();
-  private final Uploads uploads;
-  private final Connections connections;
-  private final Epochs epochs;
-  private final Ingest ingest;
-  private final Queries queries;
+  private final BoundedThreadPool blocking = new BoundedThreadPool("gateway", 4);
+  private final GatewayMetrics metrics = new GatewayMetrics();
+  private final RequestBodyReceiver uploads;
+  private final ConnectionLimiter connections;
+  private final SnapshotSelector epochs;
+  private final IngestEndpoint ingest;
+  private final QueryEndpoints queries;
   private final DecisionEndpoints decisions;
-  private final Scorers scorers;
+  private final ScoringExecutor scorers;
   private final RestoreEndpoints restores;
   private final List<Route> routes;
-  private final Limits limits;
+  private final GatewayLimits limits;
 
-  public Gateway(Deployment deployment, Limits limits) throws IOException {
+  public Gateway(Deployment deployment, GatewayLimits limits) throws IOException {
     this.limits = limits;
     SnapshotReader.warmUp();
-    uploads = new Uploads(limits);
-    connections = new Connections(limits);
-    epochs = new Epochs(deployment.storage(), metrics);
-    ingest = new Ingest(deployment, epochs, uploads, limits, metrics);
+    uploads = new RequestBodyReceiver(limits);
+    connections = new ConnectionLimiter(limits);
+    epochs = new SnapshotSelector(deployment.storage(), metrics);
+    ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
-    queries = new Queries(deployment, epochs, metrics);
+    queries = new QueryEndpoints(deployment, epochs, metrics);
     decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries);
-    scorers = new Scorers(deployment.storage().blobs(), queries);
-    Explanations explanations = new Explanations(epochs, queries, scorers);
-    Reconciliation reconciliation = new Reconciliation(epochs, uploads, queries, scorers);
-    Snapshots snapshots = new Snapshots(deployment, epochs, blocking);
-    Operations operations = new Operations(deployment, epochs, ingest, metrics, blocking);
+    scorers = new ScoringExecutor(deployment.storage().blobs(), queries);
+    ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scorers);
+    ReconciliationEndpoint reconciliation =
+        new ReconciliationEndpoint(epochs, uploads, queries, scorers);
+    SnapshotEndpoints snapshots = new SnapshotEndpoints(deployment, epochs, blocking);
+    OperationsEndpoints operations =
+        new OperationsEndpoints(deployment, epochs, ingest, metrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
-    Pages pages = new Pages();
+    StaticPages pages = new StaticPages();
     routes =
         List.of(
             Route.get("/v1/mentions/{id}", READ, queries::mention),
@@ -83,9 +85,9 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/search", READ, queries::search),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
-            Route.get("/v1/changes", READ, new Changes(epochs, queries)::list),
-            Route.get(Reconciliation.PATH, READ, reconciliation::get),
-            Route.post(Reconciliation.PATH, READ, reconciliation::post),
+            Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
+            Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
+            Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", WRITE, ingest::mentions),
             Route.post("/v1/decisions", WRITE, decisions::make),
             Route.get("/v1/decisions", READ, decisions::list),
@@ -108,7 +110,7 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", READ, operations::status),
             Route.get("/v1/status/epochs", READ, operations::epochStatus),
-            Route.get("/v1/quarantine", READ, new QuarantineListing(queries)::list),
+            Route.get("/v1/quarantine", READ, new QuarantineEndpoint(queries)::list),
             Route.post("/v1/quarantine/retry", ADMIN, operations::retryQuarantine),
             Route.post("/v1/refit", ADMIN, operations::refit),
             Route.get("/v1/restore", ADMIN, restores::state),
@@ -127,7 +129,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Serves until the loop is closed, and returns the URL. */
-  public URI listen(EventLoop loop, Listener listener, Tokens tokens) throws IOException {
+  public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
+      throws IOException {
     Router router = new Router(routes, tokens, connections, metrics);
     HttpServer server =
         loop.listen(
@@ -145,7 +148,7 @@ public final class Gateway implements AutoCloseable {
     return URI.create(listener.scheme() + "://" + host + ":" + server.actualPort());
   }
 
-  private HttpServerOptions options(Listener listener) {
+  private HttpServerOptions options(ListenAddress listener) {
     HttpServerOptions options =
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)

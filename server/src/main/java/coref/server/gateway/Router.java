@@ -3,17 +3,17 @@ package coref.server.gateway;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 
-import coref.server.gateway.backend.Metrics;
-import coref.server.gateway.endpoints.Reconciliation;
-import coref.server.gateway.http.Connections;
-import coref.server.gateway.http.Problem;
-import coref.server.gateway.http.Reply;
-import coref.server.gateway.http.Request;
-import coref.server.gateway.http.Response;
-import coref.server.gateway.http.Role;
+import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.endpoints.ReconciliationEndpoint;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ConnectionLimiter;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestTarget;
+import coref.server.gateway.http.ResponseSender;
 import coref.server.gateway.http.Route;
-import coref.server.gateway.http.Target;
-import coref.server.gateway.http.Tokens;
+import coref.server.gateway.http.TokenRole;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.http.HttpMethod;
@@ -26,11 +26,15 @@ final class Router {
   private static final String NO_ROUTE = "none";
 
   private final List<Route> routes;
-  private final Tokens tokens;
-  private final Connections connections;
-  private final Metrics metrics;
+  private final AccessTokens tokens;
+  private final ConnectionLimiter connections;
+  private final GatewayMetrics metrics;
 
-  Router(List<Route> routes, Tokens tokens, Connections connections, Metrics metrics) {
+  Router(
+      List<Route> routes,
+      AccessTokens tokens,
+      ConnectionLimiter connections,
+      GatewayMetrics metrics) {
     this.routes = routes;
     this.tokens = tokens;
     this.connections = connections;
@@ -40,15 +44,16 @@ final class Router {
   void handle(HttpServerRequest http) {
     long began = System.nanoTime();
     connections.begin(http);
-    Response response = new Response(http, connections);
+    ResponseSender response = new ResponseSender(http, connections);
     String path = NO_ROUTE;
-    CompletableFuture<Reply> reply;
+    CompletableFuture<ApiResponse> reply;
     try {
-      Target target = Target.parse(http.path() == null ? "" : http.path(), http.query());
+      RequestTarget target =
+          RequestTarget.parse(http.path() == null ? "" : http.path(), http.query());
       Route route = find(http, target.segments());
       path = route.path();
-      String inUrl = target.parameters().get(Reconciliation.TOKEN);
-      if (inUrl != null && path.equals(Reconciliation.PATH)) {
+      String inUrl = target.parameters().get(ReconciliationEndpoint.TOKEN);
+      if (inUrl != null && path.equals(ReconciliationEndpoint.PATH)) {
         tokens.checkInUrl(inUrl);
       } else {
         authorize(http, route.role());
@@ -57,7 +62,7 @@ final class Router {
       reply =
           route
               .endpoint()
-              .answer(new Request(http, argument, target.parameters(), response.finished()));
+              .answer(new ApiRequest(http, argument, target.parameters(), response.finished()));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -79,19 +84,20 @@ final class Router {
       }
     }
     if (segments.size() > 1 && segments.get(1).equals("v1")) {
-      authorize(http, Role.READ);
+      authorize(http, TokenRole.READ);
     }
     String allowed =
         routes.stream().filter(r -> r.matches(segments)).map(Route::method).collect(joining(", "));
     if (allowed.isEmpty()) {
-      throw new Problem(
+      throw new ProblemException(
           404, "There is no such path; /openapi.json lists them. A slash in an id is written %2F.");
     }
-    throw new Problem(405, "The method is %s; this path takes %s.".formatted(method, allowed))
+    throw new ProblemException(
+            405, "The method is %s; this path takes %s.".formatted(method, allowed))
         .header("Allow", allowed);
   }
 
-  private void authorize(HttpServerRequest http, Role role) {
+  private void authorize(HttpServerRequest http, TokenRole role) {
     if (role != null) {
       tokens.check(http.getHeader("Authorization"), role);
     }
@@ -100,15 +106,16 @@ final class Router {
   /** Answers what could not be read as HTTP. Nothing after it on the connection can be trusted. */
   void handleMalformed(HttpServerRequest http) {
     Throwable cause = http.decoderResult().cause();
-    Problem problem;
+    ProblemException problem;
     if (cause instanceof TooLongHttpLineException) {
-      problem = new Problem(414, "The URL is too long; shorten it.");
+      problem = new ProblemException(414, "The URL is too long; shorten it.");
     } else if (cause instanceof TooLongHttpHeaderException) {
-      problem = new Problem(431, "The headers are too long; send fewer.");
+      problem = new ProblemException(431, "The headers are too long; send fewer.");
     } else {
-      problem = new Problem(400, "This is not an HTTP/1.1 request; percent-encode the URL.");
+      problem =
+          new ProblemException(400, "This is not an HTTP/1.1 request; percent-encode the URL.");
     }
-    new Response(http, connections)
+    new ResponseSender(http, connections)
         .send(failedFuture(problem))
         .onComplete(sent -> http.connection().close());
   }

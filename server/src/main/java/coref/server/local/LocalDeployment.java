@@ -3,25 +3,25 @@ package coref.server.local;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.distributor.EpochLoop;
-import coref.query.shard.Shards;
+import coref.query.shard.ShardTransport;
 import coref.server.gateway.backend.Deployment;
-import coref.server.shards.ShardRead;
+import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
 import coref.store.DiskReserve;
 import coref.store.Storage;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The only gateway, beside the only copy of every shard. */
-record LocalDeployment(
-    Storage storage, SegmentFolder segments, ShardServer server, EpochLoop epochs)
+record LocalDeployment(Storage storage, SegmentCache segments, ShardServer server, EpochLoop epochs)
     implements Deployment {
   @Override
-  public Shards shards(Manifest snapshot, boolean bulk) {
-    return (epoch, shard, request) -> server.answer(ShardRead.of(snapshot, shard, bulk, request));
+  public ShardTransport shards(Manifest snapshot, boolean bulk) {
+    return (epoch, shard, request) ->
+        server.answer(ShardReadRequest.of(snapshot, shard, bulk, request));
   }
 
   @Override

@@ -1,23 +1,23 @@
 package coref.server.local;
 
-import static coref.inference.context.Settings.STANDARD;
+import static coref.inference.context.InferenceSettings.STANDARD;
 
 import com.google.common.io.Closer;
 import coref.distributor.EpochLoop;
+import coref.server.BoundedThreadPool;
 import coref.server.EventLoop;
-import coref.server.Pool;
 import coref.server.gateway.Gateway;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Listener;
-import coref.server.gateway.http.Tokens;
-import coref.server.shards.Keeper;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
+import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardServer;
 import coref.store.local.LocalStorage;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
-import coref.store.worker.PoolWorkers;
-import coref.store.worker.Site;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -39,9 +39,14 @@ public final class LocalService implements AutoCloseable {
    * @param idleDelay how long the service is idle before the idle search runs; null for never
    */
   public record Settings(
-      int shards, int threads, Duration retention, Limits limits, Duration idleDelay) {
+      int shards, int threads, Duration retention, GatewayLimits limits, Duration idleDelay) {
     public static final Settings DEFAULT =
-        new Settings(8, Pool.CORES, EpochLoop.Settings.DEFAULT.retention(), Limits.DEFAULT, null);
+        new Settings(
+            8,
+            BoundedThreadPool.CORES,
+            EpochLoop.Settings.DEFAULT.retention(),
+            GatewayLimits.DEFAULT,
+            null);
   }
 
   private final Closer parts = Closer.create();
@@ -49,33 +54,33 @@ public final class LocalService implements AutoCloseable {
   private final URI url;
 
   /** Returns once it serves, after recovering whatever the folder holds. */
-  public LocalService(Path folder, Listener listener, String adminToken, Settings settings)
+  public LocalService(Path folder, ListenAddress listener, String adminToken, Settings settings)
       throws IOException {
     try {
-      url = start(folder, listener, new Tokens(adminToken), settings);
+      url = start(folder, listener, new AccessTokens(adminToken), settings);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private URI start(Path folder, Listener listener, Tokens tokens, Settings settings)
+  private URI start(Path folder, ListenAddress listener, AccessTokens tokens, Settings settings)
       throws IOException {
     LocalStorage storage = LocalStorage.open(folder, settings.shards);
     parts.register(storage::close);
-    SegmentFolder segments = new SegmentFolder(folder.resolve("segments"), storage.blobs());
+    SegmentCache segments = new SegmentCache(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
     ShardServer server = new ShardServer(segments, storage.pointer());
     parts.register(server::close);
-    Site site = new Site(storage, segments);
-    PoolWorkers workers = new PoolWorkers(site, settings.threads);
+    TaskEnvironment site = new TaskEnvironment(storage, segments);
+    ThreadPoolWorkers workers = new ThreadPoolWorkers(site, settings.threads);
     parts.register(workers::close);
 
     List<Integer> shards =
         IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
     // Here all shards share one heap. It bounds an epoch's new mentions, and those of a refit too.
     long fits = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards.size());
-    Limits limits =
+    GatewayLimits limits =
         settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
     EpochLoop epochs =
         new EpochLoop(
@@ -94,7 +99,7 @@ public final class LocalService implements AutoCloseable {
 
     Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);
     parts.register(gateway::close);
-    parts.register(new Keeper(server, gateway::lastSeen, () -> shards)::close);
+    parts.register(new ShardPreloader(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();
     parts.register(loop::close);
     URI listening = gateway.listen(loop, listener, tokens);

@@ -2,12 +2,12 @@ package coref.server.node;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
-import coref.cluster.placement.Placement;
-import coref.cluster.placement.Placements;
+import coref.cluster.placement.PlacementCache;
+import coref.cluster.placement.ShardPlacement;
 import coref.cluster.storage.StorageHealth;
-import coref.cluster.zookeeper.Member;
-import coref.cluster.zookeeper.Members;
-import coref.cluster.zookeeper.Membership;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,27 +19,27 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** The cluster as this node last heard of it. It decides whom to ask, and never what is true. */
 final class ClusterView {
-  private record NodeStatus(
+  private record MemberStatus(
       String id, String address, boolean live, boolean draining, boolean voter, long shards) {}
 
   private final String self;
   private final CuratorFramework curator;
-  private final Membership membership;
-  private final Placements placements;
+  private final MembershipCache membership;
+  private final PlacementCache placements;
 
   ClusterView(String self, CuratorFramework curator) {
     this.self = self;
     this.curator = curator;
-    this.membership = new Membership(curator);
-    this.placements = new Placements(curator);
+    this.membership = new MembershipCache(curator);
+    this.placements = new PlacementCache(curator);
   }
 
-  Members members() {
+  ClusterMembers members() {
     return membership.get();
   }
 
   List<String> gateways() {
-    return members().all().stream().filter(Member::live).map(Member::id).toList();
+    return members().all().stream().filter(ClusterMember::live).map(ClusterMember::id).toList();
   }
 
   /** Whom to ask about a shard. */
@@ -56,12 +56,12 @@ final class ClusterView {
 
   /** The shards whose files this node keeps, or null while no placement is known. */
   Set<Integer> kept() {
-    Placement placement = placements.current();
+    ShardPlacement placement = placements.current();
     return placement.shards() == 0 ? null : placement.keptBy(self);
   }
 
   boolean isEveryShardHeld() {
-    Placement placement = placements.current();
+    ShardPlacement placement = placements.current();
     return placement.shards() > 0
         && placement.copies().stream().noneMatch(copies -> copies.holders().isEmpty());
   }
@@ -79,13 +79,14 @@ final class ClusterView {
     Set<String> live = Set.copyOf(gateways());
     return placements.current().copies().stream()
         .filter(
-            shard -> shard.holders().stream().filter(live::contains).count() < Placement.HOLDERS)
+            shard ->
+                shard.holders().stream().filter(live::contains).count() < ShardPlacement.HOLDERS)
         .count();
   }
 
-  private NodeStatus statusOf(Member member) {
-    Placement placement = placements.current();
-    return new NodeStatus(
+  private MemberStatus statusOf(ClusterMember member) {
+    ShardPlacement placement = placements.current();
+    return new MemberStatus(
         member.id(),
         member.address().toString(),
         member.live(),

@@ -4,35 +4,35 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
-import coref.cluster.process.Child;
-import coref.cluster.process.Niceness;
+import coref.cluster.config.NodePort;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.ThreadPriority;
 import coref.cluster.storage.ClusterStorage;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.query.shard.Shards;
+import coref.query.shard.ShardTransport;
 import coref.server.EventLoop;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.backend.Deployment;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Listener;
-import coref.server.gateway.http.Role;
-import coref.server.gateway.http.Tokens;
-import coref.server.rpc.Call;
-import coref.server.rpc.PeerServer;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
+import coref.server.gateway.http.TokenRole;
+import coref.server.rpc.RpcMethod;
+import coref.server.rpc.RpcServer;
 import coref.server.shards.HedgedReads;
-import coref.server.shards.HedgedReads.Attempt;
-import coref.server.shards.HedgedReads.Patience;
-import coref.server.shards.Keeper;
-import coref.server.shards.ShardRead;
+import coref.server.shards.HedgedReads.ReplicaRead;
+import coref.server.shards.HedgedReads.Timeouts;
+import coref.server.shards.ShardPreloader;
+import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
 import coref.store.DiskReserve;
 import coref.store.Storage;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
-import coref.store.snapshot.Stacks;
+import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -67,28 +67,27 @@ public final class NodeServer implements Deployment {
   private final ShardServer server;
   private final EventLoop loop = new EventLoop();
   private final HedgedReads reads;
-  private final Neighbours neighbours;
-  private final SharedBacklog backlog;
+  private final NodeClients neighbours;
+  private final BacklogQuota backlog;
   private Gateway gateway;
-  private Keeper keeper;
+  private ShardPreloader keeper;
 
   private NodeServer(NodeConfig node) throws IOException {
     this.node = node;
-    CuratorFramework curator = ZooKeepers.connect(node);
+    CuratorFramework curator = ZooKeeperClients.connect(node);
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
-    server =
-        new ShardServer(new SegmentFolder(node.segments(), storage.blobs()), storage.pointer());
+    server = new ShardServer(new SegmentCache(node.segments(), storage.blobs()), storage.pointer());
     reads = new HedgedReads(loop, node.id(), SUSPICION, System::nanoTime);
-    neighbours = new Neighbours(loop, node.secret(), cluster::members);
-    backlog = new SharedBacklog(node.id(), this::backlogOf);
+    neighbours = new NodeClients(loop, node.secret(), cluster::members);
+    backlog = new BacklogQuota(node.id(), this::backlogOf);
   }
 
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
-  public static List<Child> children(NodeConfig node) {
+  public static List<ChildSpec> children(NodeConfig node) {
     var unused = List.of(listener(node), limits(node));
     return List.of(
-        Child.everywhere(
+        ChildSpec.everywhere(
             "server",
             NodeServer.class,
             HEAP_MB,
@@ -110,19 +109,19 @@ public final class NodeServer implements Deployment {
 
   /** Where clients reach the node. */
   public static URI url(NodeConfig node) {
-    return URI.create(listener(node).scheme() + "://" + node.address().hostAndPort(Port.HTTP));
+    return URI.create(listener(node).scheme() + "://" + node.address().hostAndPort(NodePort.HTTP));
   }
 
-  private static Listener listener(NodeConfig node) {
-    return new Listener(
+  private static ListenAddress listener(NodeConfig node) {
+    return new ListenAddress(
         node.address().host(),
-        node.address().port(Port.HTTP),
+        node.address().port(NodePort.HTTP),
         node.setting("tls-cert").map(Path::of).orElse(null),
         node.setting("tls-key").map(Path::of).orElse(null));
   }
 
-  private static Limits limits(NodeConfig node) {
-    return Limits.DEFAULT.withBacklogPerShard(2 * node.backlogPerShard());
+  private static GatewayLimits limits(NodeConfig node) {
+    return GatewayLimits.DEFAULT.withBacklogPerShard(2 * node.backlogPerShard());
   }
 
   /** The one argument is the node's folder. */
@@ -137,18 +136,18 @@ public final class NodeServer implements Deployment {
   }
 
   private void serve() throws IOException {
-    RightOfWay.grant(loop);
+    EventLoopPriority.grant(loop);
     gateway = new Gateway(this, limits(node));
-    keeper = new Keeper(server, gateway::lastSeen, cluster::kept);
+    keeper = new ShardPreloader(server, gateway::lastSeen, cluster::kept);
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
-    new PeerServer(new EventLoop(), node.secret(), this::answer)
-        .listen(node.address().socket(Port.SHARD_SERVER));
-    Tokens tokens = new Tokens(node.secret().adminToken());
+    new RpcServer(new EventLoop(), node.secret(), this::answer)
+        .listen(node.address().socket(NodePort.SHARD_SERVER));
+    AccessTokens tokens = new AccessTokens(node.secret().adminToken());
     URI url = gateway.listen(loop, listener(node), tokens);
     LOG.info("Serving at {}", url);
-    Niceness.SERVER_COMPILER.applyToCompiler();
+    ThreadPriority.SERVER_COMPILER.applyToCompiler();
     new Thread(
-            new Rehearsal(url, tokens.of(Role.READ), this::mentionsServed, gateway::queries),
+            new JitWarmup(url, tokens.of(TokenRole.READ), this::mentionsServed, gateway::queries),
             "rehearsal")
         .start();
   }
@@ -161,17 +160,19 @@ public final class NodeServer implements Deployment {
         .orElse(0L);
   }
 
-  private CompletableFuture<byte[]> answer(Call call, byte[] payload) {
+  private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
       case PING -> completedFuture(NOTHING);
-      case READ -> server.answerHereIfQuick(ShardRead.fromBytes(payload));
+      case READ -> server.answerHereIfQuick(ShardReadRequest.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
     };
   }
 
   private CompletableFuture<Long> backlogOf(String other) {
-    return neighbours.call(other, Call.BACKLOG, NOTHING).thenApply(n -> new ByteReader(n).varint());
+    return neighbours
+        .call(other, RpcMethod.BACKLOG, NOTHING)
+        .thenApply(n -> new ByteReader(n).varint());
   }
 
   @Override
@@ -180,23 +181,23 @@ public final class NodeServer implements Deployment {
   }
 
   @Override
-  public Shards shards(Manifest snapshot, boolean bulk) {
+  public ShardTransport shards(Manifest snapshot, boolean bulk) {
     return (epoch, shard, request) -> {
-      ShardRead read = ShardRead.of(snapshot, shard, bulk, request);
-      if (read.stack() == Stacks.EMPTY) {
+      ShardReadRequest read = ShardReadRequest.of(snapshot, shard, bulk, request);
+      if (read.stack() == SegmentStacks.EMPTY) {
         return server.answer(read);
       }
-      Patience patience = bulk ? Patience.BULK : Patience.QUERY;
-      Attempt attempt =
+      Timeouts patience = bulk ? Timeouts.BULK : Timeouts.QUERY;
+      ReplicaRead attempt =
           holder ->
               holder.equals(node.id())
                   ? server.answer(read)
-                  : neighbours.call(holder, Call.READ, read.toBytes());
+                  : neighbours.call(holder, RpcMethod.READ, read.toBytes());
       return reads
           .read(cluster.holders(shard), patience, attempt)
           .exceptionallyCompose(
               failure ->
-                  failure instanceof HedgedReads.AllFailed
+                  failure instanceof HedgedReads.AllReplicasFailedException
                       ? reads.read(cluster.standIn(shard), patience, attempt)
                       : failedFuture(failure));
     };

@@ -27,11 +27,11 @@ public final class HedgedReads {
    * @param hedge when the next copy is asked
    * @param deadline when the read is given up, once every copy has been asked
    */
-  public record Patience(Duration hedge, Duration deadline) {
-    public static final Patience QUERY =
-        new Patience(Duration.ofMillis(40), Duration.ofMillis(2_200));
+  public record Timeouts(Duration hedge, Duration deadline) {
+    public static final Timeouts QUERY =
+        new Timeouts(Duration.ofMillis(40), Duration.ofMillis(2_200));
 
-    public static final Patience BULK = new Patience(Duration.ofSeconds(2), Duration.ofSeconds(60));
+    public static final Timeouts BULK = new Timeouts(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
 
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
@@ -44,16 +44,16 @@ public final class HedgedReads {
   static final int HEDGES_SAVED = 100;
 
   /** Every node was asked and has failed. None was merely late, or busy. */
-  public static final class AllFailed extends IOException {
+  public static final class AllReplicasFailedException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    private AllFailed(String message) {
+    private AllReplicasFailedException(String message) {
       super(message);
     }
   }
 
   /** Asks one node. */
-  public interface Attempt {
+  public interface ReplicaRead {
     CompletableFuture<byte[]> at(String node);
   }
 
@@ -75,25 +75,26 @@ public final class HedgedReads {
   }
 
   /** Asks the nodes that hold a shard. This node goes first, and then the others in this order. */
-  public CompletableFuture<byte[]> read(List<String> nodes, Patience patience, Attempt attempt) {
-    Race race = new Race(new ArrayList<>(nodes), patience, attempt);
+  public CompletableFuture<byte[]> read(
+      List<String> nodes, Timeouts patience, ReplicaRead attempt) {
+    HedgedRead race = new HedgedRead(new ArrayList<>(nodes), patience, attempt);
     loop.soonest(race::start);
     return race.result;
   }
 
   /** One read. Used on the event loop only. */
-  private final class Race {
+  private final class HedgedRead {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final List<String> nodes;
-    private final Patience patience;
-    private final Attempt attempt;
+    private final Timeouts patience;
+    private final ReplicaRead attempt;
     private final long began = clock.getAsLong();
     private int asked;
     private int failed;
     private boolean busy;
     private long timer = -1;
 
-    Race(List<String> nodes, Patience patience, Attempt attempt) {
+    HedgedRead(List<String> nodes, Timeouts patience, ReplicaRead attempt) {
       this.nodes = nodes;
       this.patience = patience;
       this.attempt = attempt;
@@ -160,7 +161,7 @@ public final class HedgedReads {
       String message = "No copy of a shard answered (nodes " + nodes + ": " + why + ")";
       result.completeExceptionally(
           failed > 0 && failed == nodes.size() && !busy
-              ? new AllFailed(message)
+              ? new AllReplicasFailedException(message)
               : new IOException(message));
     }
   }

@@ -2,14 +2,14 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.query.shard.ShardAnswers;
-import coref.server.Pool;
-import coref.store.lsm.SegmentFolder;
+import coref.query.shard.ShardQueryHandler;
+import coref.server.BoundedThreadPool;
+import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
-import coref.store.snapshot.Stacks;
+import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,13 +31,15 @@ import org.apache.curator.utils.ThreadUtils;
 public final class ShardServer implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
 
-  private final SegmentFolder folder;
+  private final SegmentCache folder;
   private final EpochPointer pointer;
-  private final Map<Key, Opened> views = new HashMap<>();
-  private final Pool loading = Pool.yielding("load", 8);
-  private final Pool queries = new Pool("query", Math.max(Pool.CORES, 4));
-  private final Readers readers = new Readers(queries, System::nanoTime);
-  private final Pool streams = Pool.yielding("stream", Math.max(Pool.CORES / 2, 1));
+  private final Map<Key, OpenView> views = new HashMap<>();
+  private final BoundedThreadPool loading = BoundedThreadPool.yielding("load", 8);
+  private final BoundedThreadPool queries =
+      new BoundedThreadPool("query", Math.max(BoundedThreadPool.CORES, 4));
+  private final ReadDispatcher readers = new ReadDispatcher(queries, System::nanoTime);
+  private final BoundedThreadPool streams =
+      BoundedThreadPool.yielding("stream", Math.max(BoundedThreadPool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
 
@@ -45,41 +47,41 @@ public final class ShardServer implements AutoCloseable {
   private record Key(long stack, boolean record) {}
 
   /** Guarded by the server's lock. */
-  private static final class Opened {
+  private static final class OpenView {
     final CompletableFuture<ShardView> view;
     final CompletableFuture<List<Segment>> stack;
     int users;
     long lastUsed;
 
-    Opened(CompletableFuture<List<Segment>> stack, CompletableFuture<ShardView> view) {
+    OpenView(CompletableFuture<List<Segment>> stack, CompletableFuture<ShardView> view) {
       this.stack = stack;
       this.view = view;
     }
   }
 
-  public ShardServer(SegmentFolder folder, EpochPointer pointer) {
+  public ShardServer(SegmentCache folder, EpochPointer pointer) {
     this.pointer = pointer;
     this.folder = folder;
     var unused = sweeper.scheduleWithFixedDelay(this::sweep, 5, 5, SECONDS);
   }
 
   /** Never blocks. */
-  public CompletableFuture<byte[]> answer(ShardRead read) {
+  public CompletableFuture<byte[]> answer(ShardReadRequest read) {
     return answer(read, null);
   }
 
   /** For the one thread that serves other nodes. It may stand still with the disk: they hedge. */
-  public CompletableFuture<byte[]> answerHereIfQuick(ShardRead read) {
+  public CompletableFuture<byte[]> answerHereIfQuick(ShardReadRequest read) {
     return answer(read, Thread.currentThread());
   }
 
-  private CompletableFuture<byte[]> answer(ShardRead read, Thread mayBlock) {
+  private CompletableFuture<byte[]> answer(ShardReadRequest read, Thread mayBlock) {
     return using(
         new Key(read.stack(), read.bulk()),
         () -> stackOf(read),
         view -> {
           Callable<byte[]> work =
-              () -> ShardAnswers.answer(view, read.generation(), read.request());
+              () -> ShardQueryHandler.answer(view, read.generation(), read.request());
           if (read.bulk()) {
             return streams.call(work);
           }
@@ -89,8 +91,8 @@ public final class ShardServer implements AutoCloseable {
         });
   }
 
-  private List<Segment> stackOf(ShardRead read) throws IOException {
-    if (read.stack() == Stacks.EMPTY) {
+  private List<Segment> stackOf(ShardReadRequest read) throws IOException {
+    if (read.stack() == SegmentStacks.EMPTY) {
       return List.of();
     }
     return pointer
@@ -103,7 +105,7 @@ public final class ShardServer implements AutoCloseable {
 
   /** Completes once these segments can be read, and keeps them for a while. */
   public CompletableFuture<Void> load(List<Segment> segments) {
-    return load(Stacks.nameOf(segments), () -> segments);
+    return load(SegmentStacks.nameOf(segments), () -> segments);
   }
 
   /** The same for these shards of a snapshot. */
@@ -120,20 +122,20 @@ public final class ShardServer implements AutoCloseable {
 
   private <T> CompletableFuture<T> using(
       Key key, Callable<List<Segment>> stack, Function<ShardView, CompletableFuture<T>> work) {
-    Opened opened = acquire(key, stack);
+    OpenView opened = acquire(key, stack);
     // A copy, since a caller that times out must not complete the future that releases the view.
     return opened.view.thenCompose(work).whenComplete((result, e) -> release(opened)).copy();
   }
 
-  private synchronized Opened acquire(Key key, Callable<List<Segment>> lookUp) {
-    Opened opened = views.get(key);
+  private synchronized OpenView acquire(Key key, Callable<List<Segment>> lookUp) {
+    OpenView opened = views.get(key);
     if (opened == null || opened.view.isCompletedExceptionally()) {
-      Opened whole = views.get(new Key(key.stack, false));
+      OpenView whole = views.get(new Key(key.stack, false));
       CompletableFuture<List<Segment>> stack =
           whole == null || whole.stack.isCompletedExceptionally()
               ? loading.call(lookUp)
               : whole.stack;
-      opened = new Opened(stack, stack.thenCompose(segments -> open(key, segments)));
+      opened = new OpenView(stack, stack.thenCompose(segments -> open(key, segments)));
       views.put(key, opened);
     }
     opened.users++;
@@ -144,7 +146,7 @@ public final class ShardServer implements AutoCloseable {
     return loading.call(() -> folder.open(key.record ? Segment.recordOf(stack) : stack));
   }
 
-  private synchronized void release(Opened opened) {
+  private synchronized void release(OpenView opened) {
     opened.users--;
     opened.lastUsed = System.nanoTime();
   }
@@ -155,14 +157,14 @@ public final class ShardServer implements AutoCloseable {
   }
 
   private void closeUnusedFor(Duration time) {
-    for (Opened opened : removeUnusedFor(time)) {
+    for (OpenView opened : removeUnusedFor(time)) {
       var unused = opened.view.thenAccept(ShardView::close);
     }
   }
 
-  private synchronized List<Opened> removeUnusedFor(Duration time) {
+  private synchronized List<OpenView> removeUnusedFor(Duration time) {
     long now = System.nanoTime();
-    List<Opened> unused =
+    List<OpenView> unused =
         views.values().stream()
             .filter(opened -> opened.users == 0 && now - opened.lastUsed >= time.toNanos())
             .toList();

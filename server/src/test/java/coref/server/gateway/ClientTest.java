@@ -1,6 +1,6 @@
 package coref.server.gateway;
 
-import static coref.server.gateway.Rig.TOKENS;
+import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.server.client.CorefClient;
-import coref.server.client.Exporter;
-import coref.server.client.FailureWatch;
-import coref.server.client.Feed;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Role;
+import coref.server.client.EpochFailureMonitor;
+import coref.server.client.ExportClient;
+import coref.server.client.IngestClient;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.TokenRole;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -29,11 +29,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** The client against a gateway in trouble. */
 class ClientTest {
   @TempDir Path folder;
-  private Rig rig;
+  private GatewayFixture rig;
 
   @BeforeEach
   void start() throws IOException {
-    rig = new Rig(folder.resolve("service"), Limits.DEFAULT.withBacklogPerShard(10));
+    rig =
+        new GatewayFixture(
+            folder.resolve("service"), GatewayLimits.DEFAULT.withBacklogPerShard(10));
   }
 
   @AfterEach
@@ -48,30 +50,32 @@ class ClientTest {
   @Test
   void aFeedGoesOnPastADeadGatewayAndThroughOverload() throws Exception {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:1"), rig.url);
-    Feed feed = new Feed(new CorefClient(urls, TOKENS.of(Role.WRITE), Duration.ofMinutes(1)), 2);
+    IngestClient feed =
+        new IngestClient(
+            new CorefClient(urls, TOKENS.of(TokenRole.WRITE), Duration.ofMinutes(1)), 2);
     rig.epochsHeld = true;
-    feed.send(file(Rig.mentions(0, 50)));
+    feed.send(file(GatewayFixture.mentions(0, 50)));
     FutureTask<JsonNode> rest =
         new FutureTask<>(
             () -> {
-              feed.send(file(Rig.mentions(50, 50)));
+              feed.send(file(GatewayFixture.mentions(50, 50)));
               return feed.awaitSettled();
             });
     new Thread(rest).start();
-    Rig.await(() -> rig.get("/metrics").response().body().contains("status=\"429\""));
+    GatewayFixture.await(() -> rig.get("/metrics").response().body().contains("status=\"429\""));
     rig.epochsHeld = false;
     assertThat(rest.get(2, MINUTES).path("mentions").asLong()).isEqualTo(100);
   }
 
   @Test
   void waitingIsNotFooledByASettledSnapshotWithTheRightCount() throws Exception {
-    long before = rig.resolve(Rig.mention("m", "Ada King"));
+    long before = rig.resolve(GatewayFixture.mention("m", "Ada King"));
     rig.epochsHeld = true;
-    Feed feed = new Feed(rig.client(), 1);
-    feed.send(file(Rig.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
+    IngestClient feed = new IngestClient(rig.client(), 1);
+    feed.send(file(GatewayFixture.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
     FutureTask<JsonNode> waiting = new FutureTask<>(feed::awaitSettled);
     new Thread(waiting).start();
-    Rig.await(() -> rig.get("/metrics").response().body().contains("/v1/backlog"));
+    GatewayFixture.await(() -> rig.get("/metrics").response().body().contains("/v1/backlog"));
     rig.epochsHeld = false;
     assertThat(waiting.get(2, MINUTES).path("epoch").asLong()).isGreaterThan(before);
     assertThat(rig.get("/v1/mentions/m").json().at("/mention/name").asText())
@@ -81,20 +85,21 @@ class ClientTest {
 
   @Test
   void waitingEndsThoughTheGatewayHasRestartedAndNothingElseComes() throws Exception {
-    Feed feed = new Feed(rig.client(), 1);
-    feed.send(file(Rig.mentions(0, 5)));
-    Rig.await(() -> rig.waiting() == 0);
+    IngestClient feed = new IngestClient(rig.client(), 1);
+    feed.send(file(GatewayFixture.mentions(0, 5)));
+    GatewayFixture.await(() -> rig.waiting() == 0);
     rig.restartGateway();
     assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(5);
   }
 
   @Test
   void whileEpochsFailTheStatusTheMetricsAndAWaitingFeedSayWhy() throws Exception {
-    rig.resolve(Rig.mentions(0, 5));
+    rig.resolve(GatewayFixture.mentions(0, 5));
     rig.epochsBroken = true;
-    Feed feed = new Feed(rig.client(), 1);
-    feed.send(file(Rig.mentions(5, 5)));
-    assertThatThrownBy(() -> feed.awaitSettled(new FailureWatch(rig.client(), Duration.ZERO)))
+    IngestClient feed = new IngestClient(rig.client(), 1);
+    feed.send(file(GatewayFixture.mentions(5, 5)));
+    assertThatThrownBy(
+            () -> feed.awaitSettled(new EpochFailureMonitor(rig.client(), Duration.ZERO)))
         .hasMessageContainingAll("is failing", "the disk is on fire");
     assertThat(rig.get("/v1/status").json().at("/epochs/error").asText()).contains("on fire");
     assertThat(rig.get("/metrics").response().body())
@@ -109,38 +114,40 @@ class ClientTest {
 
   @Test
   void aBadLineIsNamedByFileAndLine() throws Exception {
-    List<Path> files = file("\n\n" + Rig.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
+    List<Path> files = file("\n\n" + GatewayFixture.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
     String where = files.get(0) + ":30004: \"type\" is missing";
-    assertThatThrownBy(() -> Feed.check(files, Feed.Format.NDJSON))
+    assertThatThrownBy(() -> IngestClient.check(files, IngestClient.LineFormat.NDJSON))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(where);
-    List<Path> small = file("\n\n" + Rig.mentions(0, 3) + "\n{\"id\":\"x\"}\n");
-    assertThatThrownBy(() -> new Feed(rig.client(), 1).send(small))
+    List<Path> small = file("\n\n" + GatewayFixture.mentions(0, 3) + "\n{\"id\":\"x\"}\n");
+    assertThatThrownBy(() -> new IngestClient(rig.client(), 1).send(small))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(small.get(0) + ":7: \"type\" is missing");
   }
 
   @Test
   void anExportIsFetchedAgainIfAStreamBreaksAndLeavesNothingIfItFails() throws Exception {
-    rig.resolve(Rig.mentions(0, 100));
+    rig.resolve(GatewayFixture.mentions(0, 100));
     Path out = folder.resolve("export");
-    CorefClient impatient = new CorefClient(List.of(rig.url), TOKENS.of(Role.READ), Duration.ZERO);
-    rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
-    assertThatIOException().isThrownBy(() -> new Exporter(impatient, out).write("latest", 0, 1));
+    CorefClient impatient =
+        new CorefClient(List.of(rig.url), TOKENS.of(TokenRole.READ), Duration.ZERO);
+    rig.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
+    assertThatIOException()
+        .isThrownBy(() -> new ExportClient(impatient, out).write("latest", 0, 1));
     assertThat(out).isEmptyDirectory();
 
-    rig.readsUntilFailure.set(2 * Rig.SHARDS - 1);
-    new Exporter(rig.client(), out).write("latest", 0, 1);
+    rig.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
+    new ExportClient(rig.client(), out).write("latest", 0, 1);
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(100);
     assertThat(Files.readAllLines(out.resolve("assignments-00000.tsv"))).hasSize(100);
   }
 
   @Test
   void anExportReplacesAnEarlierOneAndNothingElse() throws Exception {
-    rig.resolve(Rig.mentions(0, 20));
+    rig.resolve(GatewayFixture.mentions(0, 20));
     Path out = folder.resolve("export");
-    new Exporter(rig.client(), out).write("latest", 1, 2);
-    new Exporter(rig.client(), out).write("latest", 0, 1);
+    new ExportClient(rig.client(), out).write("latest", 1, 2);
+    new ExportClient(rig.client(), out).write("latest", 0, 1);
     assertThat(out.toFile().list())
         .containsExactlyInAnyOrder(
             "snapshot.json",
@@ -154,7 +161,7 @@ class ClientTest {
             "quarantine-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
-    assertThatThrownBy(() -> new Exporter(rig.client(), out).write("latest", 0, 1))
+    assertThatThrownBy(() -> new ExportClient(rig.client(), out).write("latest", 0, 1))
         .isInstanceOf(BadInputException.class);
     assertThat(precious).exists();
   }

@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.server.client.CorefClient;
-import coref.server.client.Exporter;
+import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Role;
-import coref.store.Blobs;
-import coref.store.export.Export;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.TokenRole;
+import coref.store.BlobStore;
 import coref.store.export.ExportFile;
+import coref.store.export.ExportFolder;
+import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
-import coref.store.export.Verifier;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,45 +39,47 @@ class RestoreTest {
       EnumSet.complementOf(EnumSet.of(ExportFile.QUARANTINE));
 
   @TempDir static Path source;
-  private static Exported whole;
+  private static ExportContents whole;
   private static List<Path> slices;
   private static JsonNode snapshot;
 
   @TempDir Path folder;
-  private Rig rig;
-  private Verifier verifier;
+  private GatewayFixture rig;
+  private ExportVerifier verifier;
 
   @BeforeAll
   static void export() throws Exception {
-    try (Rig old = new Rig(source.resolve("data"), Limits.DEFAULT)) {
-      String revised = Rig.mention("m1", "Ada King").replace("}", ",\"revision\":2}");
+    try (GatewayFixture old = new GatewayFixture(source.resolve("data"), GatewayLimits.DEFAULT)) {
+      String revised = GatewayFixture.mention("m1", "Ada King").replace("}", ",\"revision\":2}");
       old.resolve(
-          Rig.mentions(0, 200)
-              + Rig.mention("\uFEFFodd", "Zed Odd")
-              + Rig.mention("m0", "Rival Body")
-              + Rig.mention("m1", "Rival Too")
+          GatewayFixture.mentions(0, 200)
+              + GatewayFixture.mention("\uFEFFodd", "Zed Odd")
+              + GatewayFixture.mention("m0", "Rival Body")
+              + GatewayFixture.mention("m1", "Rival Too")
               + revised);
       for (int i = 10; i < 30; i += 2) {
         decide(old, "same", "m" + i, "m" + (i + 1));
       }
       decide(old, "different", "m10", "m11");
       old.client().delete("/v1/decisions/" + decide(old, "different", "m40", "m41"));
-      old.resolve(Rig.mention("last", "Grace Hopper"));
+      old.resolve(GatewayFixture.mention("last", "Grace Hopper"));
       snapshot = old.client().latest();
-      whole = Exported.from(old.client(), source);
+      whole = ExportContents.from(old.client(), source);
       slices = List.of(source.resolve("slice0"), source.resolve("slice1"));
       for (int part = 0; part < slices.size(); part++) {
-        new Exporter(old.client(), slices.get(part)).write("latest", part, slices.size());
+        new ExportClient(old.client(), slices.get(part)).write("latest", part, slices.size());
       }
       Path byAnalyst = source.resolve("analyst");
       CorefClient analyst =
-          new CorefClient(List.of(old.url), Rig.TOKENS.of(Role.READ), Duration.ZERO);
-      new Exporter(analyst, byAnalyst).write("latest", 0, 1);
-      assertThat(new Export(byAnalyst).files(ExportFile.SUPERSEDED)).isEmpty();
+          new CorefClient(
+              List.of(old.url), GatewayFixture.TOKENS.of(TokenRole.READ), Duration.ZERO);
+      new ExportClient(analyst, byAnalyst).write("latest", 0, 1);
+      assertThat(new ExportFolder(byAnalyst).files(ExportFile.SUPERSEDED)).isEmpty();
     }
   }
 
-  private static String decide(Rig rig, String kind, String one, String other) throws Exception {
+  private static String decide(GatewayFixture rig, String kind, String one, String other)
+      throws Exception {
     String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"],\"author\":\"Ana\"}";
     return rig.client().post("/v1/decisions", body.formatted(kind, one, other)).path("id").asText();
   }
@@ -85,8 +87,8 @@ class RestoreTest {
   @BeforeEach
   void start() throws IOException {
     LocalStorage.open(folder.resolve("data"), 5).close();
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
-    verifier = Exported.verifier(folder);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    verifier = ExportContents.verifier(folder);
   }
 
   @AfterEach
@@ -99,7 +101,7 @@ class RestoreTest {
   }
 
   private void assertRestored() throws Exception {
-    Exported restored = Exported.from(rig.client(), folder);
+    ExportContents restored = ExportContents.from(rig.client(), folder);
     for (ExportFile kind : FILLED) {
       assertThat(restored.lines(kind)).as(kind.label()).isNotEmpty().isEqualTo(whole.lines(kind));
     }
@@ -125,7 +127,7 @@ class RestoreTest {
       assertThat(restored.path(figure)).as(figure).isEqualTo(snapshot.path(figure));
     }
     for (String redirect : whole.lines(ExportFile.REDIRECTS)) {
-      String[] ids = Export.columns(redirect);
+      String[] ids = ExportFolder.columns(redirect);
       assertThat(rig.get("/v1/entities/" + ids[0]).json().path("id").asText()).isEqualTo(ids[1]);
     }
     assertThat(rig.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);
@@ -141,7 +143,7 @@ class RestoreTest {
     assertThat(client().restoreSome(slices.subList(1, 2), verifier, 0)).as("a retry").isEmpty();
     assertThat(rig.client().latest().path("epoch").asLong()).isZero();
     rig.close();
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
 
     JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500).orElseThrow();
 
@@ -155,16 +157,18 @@ class RestoreTest {
     rig.epochsHeld = true;
     FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
     new Thread(waiting).start();
-    Rig.await(() -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+    GatewayFixture.await(
+        () -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(rig.post(Rig.mention("meanwhile", "Alan Turing")).status()).isEqualTo(200);
+    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
+        .isEqualTo(200);
     rig.close();
 
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
-    Rig.await(() -> rig.client().latest().path("epoch").asLong() > 0);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> rig.client().latest().path("epoch").asLong() > 0);
 
     assertThat(rig.get("/v1/mentions/meanwhile").status()).isEqualTo(200);
-    assertThat(Exported.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS))
+    assertThat(ExportContents.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS))
         .containsAll(whole.lines(ExportFile.ASSIGNMENTS));
   }
 
@@ -174,15 +178,17 @@ class RestoreTest {
     rig.epochsHeld = true;
     FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
     new Thread(waiting).start();
-    Rig.await(() -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+    GatewayFixture.await(
+        () -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(rig.post(Rig.mention("meanwhile", "Alan Turing")).status()).isEqualTo(200);
+    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
+        .isEqualTo(200);
 
     rig.client().delete("/v1/restore");
     rig.close();
 
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
-    Rig.await(() -> rig.client().latest().path("epoch").asLong() > 0);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> rig.client().latest().path("epoch").asLong() > 0);
     assertThat(rig.client().latest().path("mentions").asLong()).isOne();
   }
 
@@ -192,7 +198,7 @@ class RestoreTest {
         .hasMessageContaining("each of 2 slices");
     for (ExportFile kind : FILLED) {
       Path copy = copyOfWhole();
-      Path file = new Export(copy).files(kind).get(0);
+      Path file = new ExportFolder(copy).files(kind).get(0);
       List<String> lines = Files.readAllLines(file);
       Files.write(file, lines.subList(1, lines.size()));
       assertThatThrownBy(() -> client().restore(List.of(copy), verifier, 0))
@@ -213,13 +219,13 @@ class RestoreTest {
     CorefClient api = rig.client();
     assertThatThrownBy(() -> api.post("/v1/restore/assignments", "m0\tnobody"))
         .hasMessageContaining("line 1");
-    JsonNode unassigned = api.post("/v1/restore/mentions", Rig.mentions(0, 2));
+    JsonNode unassigned = api.post("/v1/restore/mentions", GatewayFixture.mentions(0, 2));
     String claim = "{\"epoch\":9,\"mentions\":2,\"entities\":2}";
     api.post(
         "/v1/restore",
         "{\"snapshot\":%s,\"parts\":1,\"chunks\":[%s]}".formatted(claim, unassigned));
 
-    Rig.await(() -> api.get("/v1/restore").path("state").asText().equals("refused"));
+    GatewayFixture.await(() -> api.get("/v1/restore").path("state").asText().equals("refused"));
     assertThat(api.get("/v1/restore").path("detail").asText()).contains("no entity id");
     assertThat(api.latest().path("epoch").asLong()).isZero();
     client().restore(List.of(whole.folder()), verifier, 0);
@@ -228,15 +234,15 @@ class RestoreTest {
 
   @Test
   void aMentionInQuarantineStaysThere() throws Exception {
-    Exported copy = new Exported(copyOfWhole());
+    ExportContents copy = new ExportContents(copyOfWhole());
     Files.writeString(
         copy.folder().resolve(ExportFile.QUARANTINE.fileName(0)),
         "{\"id\":\"last\",\"error\":\"a bug\"}\n");
-    new Export(copy.folder()).seal(snapshot.toString().getBytes(UTF_8), 0, 1);
+    new ExportFolder(copy.folder()).seal(snapshot.toString().getBytes(UTF_8), 0, 1);
 
     client().restore(List.of(copy.folder()), verifier, 0);
 
-    assertThat(Exported.from(rig.client(), folder).lines(ExportFile.QUARANTINE))
+    assertThat(ExportContents.from(rig.client(), folder).lines(ExportFile.QUARANTINE))
         .isEqualTo(copy.lines(ExportFile.QUARANTINE));
     assertThat(rig.get("/v1/search?name=Grace+Hopper").json().path("entities")).isEmpty();
   }
@@ -244,13 +250,14 @@ class RestoreTest {
   @Test
   void aServiceWithAcknowledgedMentionsIsNotEmpty() throws Exception {
     rig.epochsHeld = true;
-    rig.client().ingest(Rig.mention("first", "Ada King").getBytes(UTF_8));
+    rig.client().ingest(GatewayFixture.mention("first", "Ada King").getBytes(UTF_8));
 
     assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
         .hasMessageContaining("not empty");
-    assertThatThrownBy(() -> rig.client().post("/v1/restore/mentions", Rig.mentions(0, 1)))
+    assertThatThrownBy(
+            () -> rig.client().post("/v1/restore/mentions", GatewayFixture.mentions(0, 1)))
         .hasMessageContaining("not empty");
-    assertThat(rig.files.blobs().list()).noneMatch(Blobs.Listed::isStaged);
+    assertThat(rig.files.blobs().list()).noneMatch(BlobStore.ListedBlob::isStaged);
   }
 
   private Path copyOfWhole() throws IOException {

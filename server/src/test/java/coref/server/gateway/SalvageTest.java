@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.server.client.RestoreClient;
-import coref.server.gateway.http.Limits;
+import coref.server.gateway.http.GatewayLimits;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
-import coref.store.snapshot.Family;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ class SalvageTest {
   private static final int LARGE = 600;
 
   @TempDir Path folder;
-  private Rig rig;
+  private GatewayFixture rig;
   private Manifest first;
   private Manifest newest;
   private Map<String, String> before;
@@ -76,7 +76,7 @@ class SalvageTest {
 
   @BeforeEach
   void resolve() throws Exception {
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     rig.resolve(people("m", 3 * PEOPLE, 3) + people("large", LARGE, 0));
     first = rig.files.pointer().latest();
     rig.resolve(people("n", PEOPLE, 1) + revisions());
@@ -97,8 +97,8 @@ class SalvageTest {
 
   @Test
   void derivedDataIsMadeAgainUnattendedWithTheSameIds() throws Exception {
-    lose(1, segment -> segment.family() != Family.RECORD);
-    Rig.await(() -> rig.files.pointer().latest().epoch() > newest.epoch());
+    lose(1, segment -> segment.family() != TableFamily.RECORD);
+    GatewayFixture.await(() -> rig.files.pointer().latest().epoch() > newest.epoch());
 
     assertThat(assignment()).isEqualTo(before);
     assertThat(rig.get("/v1/entities/" + before.get("large0")).json().path("size").asInt())
@@ -110,8 +110,8 @@ class SalvageTest {
 
   @Test
   void aLostRecordIsReportedAndEpochsWaitUntilItIsGivenUp() throws Exception {
-    lose(1, segment -> segment.family() == Family.RECORD);
-    Rig.await(
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+    GatewayFixture.await(
         () -> rig.get("/v1/status").json().at("/epochs/cause").asText().equals("LostLedgers"));
     assertThat(lost().path("ledgers").findValuesAsText("kind")).containsOnly("record");
     assertThat(lost().path("ledgers").findValuesAsText("shard")).containsOnly("1");
@@ -157,7 +157,7 @@ class SalvageTest {
   @Test
   void withTheEntitiesLostTooMentionsKeepTheirLastAssignment() throws Exception {
     loseAllSinceTheFirstEpoch();
-    lose(1, segment -> segment.family() != Family.RECORD);
+    lose(1, segment -> segment.family() != TableFamily.RECORD);
     salvage();
 
     Map<String, String> after = assignment();
@@ -171,16 +171,16 @@ class SalvageTest {
   private void loseAllSinceTheFirstEpoch() throws Exception {
     List<Segment> stack = new ArrayList<>(Segment.recordOf(first.segments().get(1)));
     long[] keys = {newest.sharding().firstKey(1), newest.sharding().lastKey(1)};
-    stack.add(new Segment(Family.RECORD, 1_000_000, 100, 0, keys[0], keys[1]));
+    stack.add(new Segment(TableFamily.RECORD, 1_000_000, 100, 0, keys[0], keys[1]));
     newest.segments().get(1).stream()
-        .filter(it -> it.family() != Family.RECORD)
+        .filter(it -> it.family() != TableFamily.RECORD)
         .forEach(stack::add);
     List<List<Segment>> stacks = new ArrayList<>(newest.segments());
     stacks.set(1, stack);
     newest =
         new Manifest(
             newest.epoch() + 1, 0, newest.cut(), newest.resolution(), stacks, newest.report());
-    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), Rig.SHARDS)) {
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
       files.pointer().publish(newest);
     }
   }
@@ -188,7 +188,7 @@ class SalvageTest {
   /** Deletes those segments of the shard, and starts the service. */
   private void lose(int shard, Predicate<Segment> which) throws IOException {
     Path data = folder.resolve("data");
-    try (LocalStorage files = LocalStorage.open(data, Rig.SHARDS);
+    try (LocalStorage files = LocalStorage.open(data, GatewayFixture.SHARDS);
         Stream<Path> copies = Files.list(data.resolve("segments"))) {
       files
           .blobs()
@@ -196,7 +196,7 @@ class SalvageTest {
               newest.segments().get(shard).stream().filter(which).map(Segment::blob).toList());
       copies.forEach(copy -> copy.toFile().delete());
     }
-    rig = new Rig(data, Limits.DEFAULT);
+    rig = new GatewayFixture(data, GatewayLimits.DEFAULT);
   }
 
   private JsonNode lost() throws Exception {
@@ -204,9 +204,9 @@ class SalvageTest {
   }
 
   private List<List<String>> salvage() throws Exception {
-    Rig.await(() -> lost().path("needs_salvage").asBoolean());
+    GatewayFixture.await(() -> lost().path("needs_salvage").asBoolean());
     rig.client().post("/v1/salvage", "");
-    Rig.await(() -> lost().at("/last_salvage/epoch").asLong() == newest.epoch() + 1);
+    GatewayFixture.await(() -> lost().at("/last_salvage/epoch").asLong() == newest.epoch() + 1);
     assertThat(lost().path("ledgers")).isEmpty();
     Path file = folder.resolve("list.gz");
     rig.client().download("/v1/salvage/list", file);
@@ -224,16 +224,17 @@ class SalvageTest {
 
   /** Of an export that has been verified. */
   private Map<String, String> assignment() throws Exception {
-    return Exported.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS).stream()
+    return ExportContents.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS).stream()
         .map(line -> line.split("\t", -1))
         .collect(toMap(fields -> fields[0], fields -> fields[1]));
   }
 
   private void assertItCanBeRestored() throws Exception {
-    Path export = Exported.from(rig.client(), folder).folder();
-    try (Rig other = new Rig(folder.resolve("other"), Limits.DEFAULT)) {
+    Path export = ExportContents.from(rig.client(), folder).folder();
+    try (GatewayFixture other =
+        new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
       new RestoreClient(other.client(), line -> {})
-          .restore(List.of(export), Exported.verifier(folder), 0);
+          .restore(List.of(export), ExportContents.verifier(folder), 0);
     }
   }
 

@@ -3,8 +3,8 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import coref.server.gateway.http.Limits;
-import coref.server.gateway.http.Listener;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,13 +36,14 @@ class TlsTest {
     tls.init(null, trust.getTrustManagers(), null);
     HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
 
-    Listener listener = new Listener("127.0.0.1", 0, certificate, key);
-    try (Rig rig = new Rig(folder.resolve("service"), Limits.DEFAULT, listener)) {
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, certificate, key);
+    try (GatewayFixture rig =
+        new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT, listener)) {
       assertThat(rig.url).hasScheme("https");
       assertThat(client.send(rig.request("/readyz", null).build(), BodyHandlers.ofString()).body())
           .contains("ready");
       URI plain = URI.create("http://127.0.0.1:" + rig.url.getPort() + "/readyz");
-      assertThatIOException().isThrownBy(() -> Rig.send(HttpRequest.newBuilder(plain)));
+      assertThatIOException().isThrownBy(() -> GatewayFixture.send(HttpRequest.newBuilder(plain)));
     }
   }
 

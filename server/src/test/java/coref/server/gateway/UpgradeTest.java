@@ -7,13 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.Decision;
 import coref.server.client.CorefClient;
-import coref.server.client.Exporter;
+import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
-import coref.server.gateway.http.Limits;
-import coref.store.Blobs;
-import coref.store.export.Export;
+import coref.server.gateway.http.GatewayLimits;
+import coref.store.BlobStore;
 import coref.store.export.ExportFile;
-import coref.store.export.Verifier;
+import coref.store.export.ExportFolder;
+import coref.store.export.ExportVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ class UpgradeTest {
   private static final Path FIRST = FIXTURES.resolve("format-1.0.0.zip");
 
   @TempDir Path folder;
-  private Rig rig;
+  private GatewayFixture rig;
 
   @AfterEach
   void stop() {
@@ -56,12 +56,12 @@ class UpgradeTest {
   @ParameterizedTest
   @MethodSource("fixtures")
   void anOldFolderKeepsEveryIdAndGoesOn(Path fixture) throws Exception {
-    Exported old = unpack(fixture);
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
-    Rig.await(() -> rig.get("/v1/mentions/late").status() == 200);
+    ExportContents old = unpack(fixture);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> rig.get("/v1/mentions/late").status() == 200);
     CorefClient client = rig.client();
 
-    assertHolds(old, Exported.from(client, folder));
+    assertHolds(old, ExportContents.from(client, folder));
     assertThat(client.get("/v1/conflicts").path("conflicts")).isEqualTo(answer("conflicts"));
     assertThat(client.get("/v1/changes?from=0&limit=1000&to=" + old.epoch()).path("changes"))
         .isEqualTo(answer("changes"));
@@ -77,45 +77,45 @@ class UpgradeTest {
   @ParameterizedTest
   @MethodSource("fixtures")
   void anOldExportKeepsEveryIdAndGoesOn(Path fixture) throws Exception {
-    Exported old = unpack(fixture);
-    rig = new Rig(folder.resolve("new"), Limits.DEFAULT);
+    ExportContents old = unpack(fixture);
+    rig = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT);
 
     JsonNode restored =
         new RestoreClient(rig.client(), line -> {})
-            .restore(List.of(old.folder()), Exported.verifier(folder), 0);
+            .restore(List.of(old.folder()), ExportContents.verifier(folder), 0);
 
     assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
-    assertHolds(old, Exported.from(rig.client(), folder));
+    assertHolds(old, ExportContents.from(rig.client(), folder));
     assertGoesOn();
   }
 
   @Test
   void untilAnUpgradeIsPublishedQueriesWaitAndARestartBeginsItAgain() throws Exception {
-    Exported old = unpack(FIRST);
-    rig = Rig.withEpochsHeld(folder.resolve("data"));
-    Rig.await(() -> hasBlobAfter(old.epoch()));
+    ExportContents old = unpack(FIRST);
+    rig = GatewayFixture.withEpochsHeld(folder.resolve("data"));
+    GatewayFixture.await(() -> hasBlobAfter(old.epoch()));
 
     assertThat(rig.get("/readyz").status()).isEqualTo(503);
     assertThat(rig.get("/v1/search?name=Abara").json().path("detail").asText())
         .contains("upgraded");
     assertThat(rig.get("/v1/mentions/a/explanation").status()).isEqualTo(503);
     assertThat(rig.get("/v1/status").json().path("upgrading").asBoolean()).isTrue();
-    assertThat(rig.post(Rig.mention("meanwhile", "Ada King")).status()).isEqualTo(200);
+    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Ada King")).status()).isEqualTo(200);
     Path backup = folder.resolve("backup");
-    new Exporter(rig.client(), backup).write("latest", 0, 1);
-    Exported.verifier(folder).verify(List.of(backup), false);
+    new ExportClient(rig.client(), backup).write("latest", 0, 1);
+    ExportContents.verifier(folder).verify(List.of(backup), false);
 
     rig.close();
-    rig = new Rig(folder.resolve("data"), Limits.DEFAULT);
-    Rig.await(() -> rig.get("/v1/mentions/meanwhile").status() == 200);
+    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> rig.get("/v1/mentions/meanwhile").status() == 200);
     assertThat(rig.get("/readyz").status()).isEqualTo(200);
-    assertHolds(old, Exported.from(rig.client(), folder));
+    assertHolds(old, ExportContents.from(rig.client(), folder));
   }
 
   @Test
   void verifySaysThatItCannotScoreUnderAnOldModelAndStillFindsDamage() throws Exception {
     List<Path> old = List.of(unpack(FIRST).folder());
-    Verifier verifier = Exported.verifier(folder);
+    ExportVerifier verifier = ExportContents.verifier(folder);
 
     assertThatThrownBy(() -> verifier.verify(old)).hasMessageContaining("--no-score");
     verifier.verify(old, false);
@@ -125,13 +125,13 @@ class UpgradeTest {
 
   private boolean hasBlobAfter(long epoch) throws IOException {
     return rig.files.blobs().list().stream()
-        .mapToLong(Blobs.Listed::epoch)
+        .mapToLong(BlobStore.ListedBlob::epoch)
         .anyMatch(e -> e > epoch);
   }
 
-  private void assertHolds(Exported old, Exported now) throws Exception {
+  private void assertHolds(ExportContents old, ExportContents now) throws Exception {
     for (ExportFile kind : ExportFile.values()) {
-      if (new Export(old.folder()).header().has(kind)) {
+      if (new ExportFolder(old.folder()).header().has(kind)) {
         assertThat(now.lines(kind)).as(kind.label()).containsAll(old.lines(kind));
       }
     }
@@ -148,17 +148,17 @@ class UpgradeTest {
     assertThat(client.get("/v1/mentions/a/explanation").path("gain").asLong()).isPositive();
 
     client.delete("/v1/decisions/" + new Decision(Decision.Kind.SAME, "a", "b").id());
-    rig.resolve(Rig.mention("new", "Ada Lovelace"));
+    rig.resolve(GatewayFixture.mention("new", "Ada Lovelace"));
     assertThat(client.get("/v1/mentions/a").path("entity"))
         .isNotEqualTo(client.get("/v1/mentions/b").path("entity"));
-    Exported.from(client, folder);
+    ExportContents.from(client, folder);
   }
 
   private JsonNode answer(String name) throws IOException {
     return new ObjectMapper().readTree(folder.resolve("answers/" + name + ".json").toFile());
   }
 
-  private Exported unpack(Path fixture) throws IOException {
+  private ExportContents unpack(Path fixture) throws IOException {
     try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(fixture))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         if (!entry.isDirectory()) {
@@ -168,6 +168,6 @@ class UpgradeTest {
         }
       }
     }
-    return new Exported(folder.resolve("export"));
+    return new ExportContents(folder.resolve("export"));
   }
 }

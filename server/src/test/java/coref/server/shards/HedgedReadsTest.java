@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.server.BusyException;
 import coref.server.EventLoop;
-import coref.server.shards.HedgedReads.Patience;
+import coref.server.shards.HedgedReads.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -37,7 +37,7 @@ class HedgedReadsTest {
     loop.close();
   }
 
-  private String read(Patience patience, String... nodes) throws Exception {
+  private String read(Timeouts patience, String... nodes) throws Exception {
     return new String(reads.read(List.of(nodes), patience, this::ask).get(1, MINUTES), UTF_8);
   }
 
@@ -54,12 +54,12 @@ class HedgedReadsTest {
 
   @Test
   void aCopyThatAnswersIsTheOnlyOneAsked() throws Exception {
-    assertThat(read(new Patience(NEVER, NEVER), "a", "b")).isEqualTo("a");
+    assertThat(read(new Timeouts(NEVER, NEVER), "a", "b")).isEqualTo("a");
     assertThat(asked).containsExactly("a");
   }
 
   /** Begins a read of each shard, which is given by its holders, and waits for them all. */
-  private void readTogether(Patience patience, String... shards) throws Exception {
+  private void readTogether(Timeouts patience, String... shards) throws Exception {
     CompletableFuture.supplyAsync(
             () ->
                 Stream.of(shards)
@@ -73,55 +73,55 @@ class HedgedReadsTest {
 
   @Test
   void thisNodesOwnCopyGoesFirst() throws Exception {
-    assertThat(read(new Patience(NEVER, NEVER), "a", "self")).isEqualTo("self");
+    assertThat(read(new Timeouts(NEVER, NEVER), "a", "self")).isEqualTo("self");
   }
 
   @Test
   void aNodeThatLostIsAskedLastForItsOtherShardsToo() throws Exception {
-    read(new Patience(SOON, NEVER), "paused", "a");
+    read(new Timeouts(SOON, NEVER), "paused", "a");
     asked.clear();
-    readTogether(new Patience(NEVER, NEVER), "paused a", "paused b", "paused c");
+    readTogether(new Timeouts(NEVER, NEVER), "paused a", "paused b", "paused c");
     assertThat(asked).containsExactly("a", "b", "c");
   }
 
   @Test
   void eachOfAPausedNodesReadsGoesToItsOwnOtherCopy() throws Exception {
-    readTogether(new Patience(SOON, NEVER), "paused a", "paused b");
+    readTogether(new Timeouts(SOON, NEVER), "paused a", "paused b");
     assertThat(asked).containsExactly("paused", "paused", "a", "b");
   }
 
   @Test
   void aSuspicionEnds() throws Exception {
-    assertThat(read(new Patience(SOON, NEVER), "stalled", "b")).isEqualTo("b");
+    assertThat(read(new Timeouts(SOON, NEVER), "stalled", "b")).isEqualTo("b");
     nanos.addAndGet(NEVER.toNanos());
     stalled.complete("stalled".getBytes(UTF_8));
-    assertThat(read(new Patience(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
+    assertThat(read(new Timeouts(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
   }
 
   @Test
   void aDeadCopyIsNotWaitedFor() throws Exception {
-    assertThat(read(new Patience(NEVER, NEVER), "dead", "b")).isEqualTo("b");
+    assertThat(read(new Timeouts(NEVER, NEVER), "dead", "b")).isEqualTo("b");
   }
 
   @Test
   void aPausedCopyIsOvertakenAndThenAskedLast() throws Exception {
-    assertThat(read(new Patience(SOON, NEVER), "paused", "b")).isEqualTo("b");
-    assertThat(read(new Patience(NEVER, NEVER), "paused", "b")).isEqualTo("b");
+    assertThat(read(new Timeouts(SOON, NEVER), "paused", "b")).isEqualTo("b");
+    assertThat(read(new Timeouts(NEVER, NEVER), "paused", "b")).isEqualTo("b");
     assertThat(asked).containsExactly("paused", "b", "b");
   }
 
   @Test
   void aCopyWhoseAnswerFollowsSoonIsForgiven() throws Exception {
-    assertThat(read(new Patience(SOON, NEVER), "stalled", "b")).isEqualTo("b");
-    assertThat(read(new Patience(NEVER, NEVER), "stalled", "c")).isEqualTo("c");
+    assertThat(read(new Timeouts(SOON, NEVER), "stalled", "b")).isEqualTo("b");
+    assertThat(read(new Timeouts(NEVER, NEVER), "stalled", "c")).isEqualTo("c");
     stalled.complete("stalled".getBytes(UTF_8));
-    assertThat(read(new Patience(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
+    assertThat(read(new Timeouts(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
   }
 
   @Test
   void aBusyCopyIsPassedOverButNotTakenForLost() throws Exception {
-    assertThat(read(new Patience(NEVER, NEVER), "busy", "b")).isEqualTo("b");
-    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER), "busy", "dead"))
+    assertThat(read(new Timeouts(NEVER, NEVER), "busy", "b")).isEqualTo("b");
+    assertThatThrownBy(() -> read(new Timeouts(NEVER, NEVER), "busy", "dead"))
         .hasCauseExactlyInstanceOf(IOException.class);
   }
 
@@ -129,7 +129,7 @@ class HedgedReadsTest {
   @SuppressWarnings("FutureReturnValueIgnored") // None of these reads is ever answered.
   void whenEveryReadIsLateOnlySomeAreAskedTwice() throws Exception {
     // Timers fire in order, so this one comes after every read's hedge and before its second.
-    Patience patience = new Patience(Duration.ofMillis(200), NEVER);
+    Timeouts patience = new Timeouts(Duration.ofMillis(200), NEVER);
     List<String> nodes = List.of("paused", "paused");
     int many = 3 * HedgedReads.HEDGES_SAVED;
     CompletableFuture<Integer> attempts = new CompletableFuture<>();
@@ -143,11 +143,11 @@ class HedgedReadsTest {
 
   @Test
   void aReadFailsOnceNoCopyCanAnswer() {
-    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER), "dead", "dead"))
-        .hasCauseInstanceOf(HedgedReads.AllFailed.class);
-    assertThatThrownBy(() -> read(new Patience(SOON, SOON), "dead", "paused"))
+    assertThatThrownBy(() -> read(new Timeouts(NEVER, NEVER), "dead", "dead"))
+        .hasCauseInstanceOf(HedgedReads.AllReplicasFailedException.class);
+    assertThatThrownBy(() -> read(new Timeouts(SOON, SOON), "dead", "paused"))
         .hasCauseExactlyInstanceOf(IOException.class);
-    assertThatThrownBy(() -> read(new Patience(NEVER, NEVER)))
+    assertThatThrownBy(() -> read(new Timeouts(NEVER, NEVER)))
         .hasCauseInstanceOf(IOException.class);
   }
 }

@@ -2,12 +2,12 @@ package coref.store.compaction;
 
 import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
-import coref.store.Pools;
+import coref.store.ThreadPools;
 import coref.store.lsm.LayerStack;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.segment.Layer;
-import coref.store.snapshot.Family;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -75,13 +75,13 @@ public final class Compactor {
    * @param room the most that merges may write, on average
    * @param minBudget the budget of merges however small the delta. On cramped disks, all the room
    */
-  public record Limits(
+  public record CompactionLimits(
       long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, long minBudget)
       implements Serializable {
-    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 12, 0.6);
+    public static final CompactionLimits DEFAULT = new CompactionLimits(2 << 20, 8 << 20, 12, 0.6);
 
     /** With ample room. */
-    public Limits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
+    public CompactionLimits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
       this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, 0);
     }
 
@@ -90,20 +90,20 @@ public final class Compactor {
      *
      * @param slack the room on the disks, as a share of what the snapshot takes
      */
-    public Limits within(long room, double slack) {
+    public CompactionLimits within(long room, double slack) {
       double garbage = mostGarbage * Math.max(0.25, Math.min(1, slack / ROOMY));
-      return new Limits(
+      return new CompactionLimits(
           Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED ? room : 0);
     }
 
     /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
-    public Limits unhurried() {
+    public CompactionLimits unhurried() {
       long budget = Math.max(minBudget, UNHURRIED_FILES * fileBytes);
-      return new Limits(youngBytes, fileBytes, ratio, mostGarbage, room, budget);
+      return new CompactionLimits(youngBytes, fileBytes, ratio, mostGarbage, room, budget);
     }
 
     /** For a writer that has not measured the disks: half of the usual garbage is borne. */
-    public Limits withRoomUnknown() {
+    public CompactionLimits withRoomUnknown() {
       return within(Long.MAX_VALUE, ROOMY / 2);
     }
   }
@@ -111,25 +111,25 @@ public final class Compactor {
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
   public record Result(List<Segment> stack, long deltaBytes, long compactedBytes) {}
 
-  private final SegmentFolder folder;
+  private final SegmentCache folder;
   private final ExecutorService writers;
   private final long epoch;
-  private final Limits limits;
+  private final CompactionLimits limits;
   private final double ratio;
   private final double mostGarbage;
-  private final Family family;
+  private final TableFamily family;
   private final int shard;
-  private final Slice whole;
+  private final KeySlice whole;
 
   /** From 0 to 1: as good as random, and the same when a task is run again. */
   private final double luck;
 
   public Compactor(
-      SegmentFolder folder,
+      SegmentCache folder,
       ExecutorService writers,
       long epoch,
-      Limits limits,
-      Family family,
+      CompactionLimits limits,
+      TableFamily family,
       Sharding sharding,
       int shard) {
     this.family = family;
@@ -137,11 +137,12 @@ public final class Compactor {
     this.writers = writers;
     this.epoch = epoch;
     this.limits = limits;
-    this.ratio = limits.ratio * (family == Family.RECORD ? RECORD_PATIENCE : 1);
+    this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_PATIENCE : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
-    this.mostGarbage = family == Family.RECORD ? Limits.DEFAULT.mostGarbage : limits.mostGarbage;
+    this.mostGarbage =
+        family == TableFamily.RECORD ? CompactionLimits.DEFAULT.mostGarbage : limits.mostGarbage;
     this.shard = shard;
-    this.whole = Slice.of(sharding, shard);
+    this.whole = KeySlice.of(sharding, shard);
     this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
   }
 
@@ -192,23 +193,24 @@ public final class Compactor {
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
     long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * whole.bytesOf(delta));
-    List<Merge> merges = plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
+    List<MergePlan> merges =
+        plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
     List<Callable<Optional<Segment>>> files = new ArrayList<>();
-    for (Merge merge : merges) {
+    for (MergePlan merge : merges) {
       List<Layer> inputs =
           Stream.concat(merge.inputs().stream().map(layers::get), joining.stream()).toList();
       List<Layer> beneath = merge.bottom() ? List.of() : layers.subList(0, merge.inputs().get(0));
       files.add(() -> write(inputs, merge.slice(), beneath, inputs));
     }
     List<Layer> beneath = layers.subList(0, kept);
-    for (Slice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
+    for (KeySlice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
       // One file trains, and the last, since the newest lender is the one that counts.
       boolean trains = luck < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(delta, slice, beneath, lenders));
     }
-    List<Optional<Segment>> written = Pools.runAll(writers, files);
+    List<Optional<Segment>> written = ThreadPools.runAll(writers, files);
     List<Segment> merged = written.stream().limit(merges.size()).flatMap(Optional::stream).toList();
     List<Segment> added = written.stream().skip(merges.size()).flatMap(Optional::stream).toList();
 
@@ -229,17 +231,17 @@ public final class Compactor {
     for (int i = 0; i < sizes.length; i++) {
       sizes[i] = Math.max(floor, i < young.size() ? young.get(i).bytes() : writtenBytes);
     }
-    return Merge.tier(sizes, YOUNG_RATIO) - 1;
+    return MergePlan.tier(sizes, YOUNG_RATIO) - 1;
   }
 
   /** Joins neighbouring slices, for as long as their part of the delta fits a file. */
-  private List<Slice> files(List<Layer> delta, List<Slice> slices) {
-    double share = family == Family.RECORD ? 1 : DELTA_FILE_SHARE;
+  private List<KeySlice> files(List<Layer> delta, List<KeySlice> slices) {
+    double share = family == TableFamily.RECORD ? 1 : DELTA_FILE_SHARE;
     double most =
         Math.min(
             (double) limits.fileBytes, share * Math.max(limits.fileBytes, whole.bytesOf(delta)));
-    List<Slice> files = new ArrayList<>();
-    for (Slice slice : slices) {
+    List<KeySlice> files = new ArrayList<>();
+    for (KeySlice slice : slices) {
       int end = files.size() - 1;
       if (end >= 0
           && files.get(end).last() + 1 == slice.first()
@@ -252,23 +254,24 @@ public final class Compactor {
     return files;
   }
 
-  private List<Merge> plan(
+  private List<MergePlan> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
-    List<Slice> slices = whole.split(SLICES);
-    List<Merge> full = Merge.due(layers, joining, slices, true, ratio, limits.fileBytes);
-    List<Merge> merges =
+    List<KeySlice> slices = whole.split(SLICES);
+    List<MergePlan> full = MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
+    List<MergePlan> merges =
         new ArrayList<>(affordable(new MergeQueue(segments).byReward(full), budget, limits.room));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
-      double garbage = 1 - Garbage.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
+      double garbage =
+          1 - GarbageEstimator.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
       double urge = Math.min(1, garbage / mostGarbage - 0.5);
       int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room).size() : 0;
       merges.subList(count, merges.size()).clear();
     }
-    List<Merge> due =
-        Merge.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
-    long room = limits.room - merges.stream().mapToLong(Merge::bytes).sum();
-    List<Merge> deepestFirst = new MergeQueue(segments).deepestFirst(due);
+    List<MergePlan> due =
+        MergePlan.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
+    long room = limits.room - merges.stream().mapToLong(MergePlan::bytes).sum();
+    List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty()) {
       merges.addAll(affordable(deepestFirst, pace(deepestFirst.get(0), budget), room));
     }
@@ -276,12 +279,12 @@ public final class Compactor {
   }
 
   /** All slices fill their tier at once. Their merges begin slowly, so no one day bears them. */
-  private long pace(Merge deepest, long budget) {
+  private long pace(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
     return lateness > 1 ? Math.max(budget, deepest.bytes()) : (long) (lateness * budget);
   }
 
-  private List<Slice> slicesWithout(List<Merge> merges) {
+  private List<KeySlice> slicesWithout(List<MergePlan> merges) {
     return whole.split(SLICES).stream()
         .filter(slice -> merges.stream().noneMatch(merge -> merge.slice().contains(slice)))
         .toList();
@@ -292,7 +295,7 @@ public final class Compactor {
    * epochs keep to their budget on average, with no account to carry over, and the shards of a
    * node, which all fill alike, do not all merge in the same one.
    */
-  private List<Merge> affordable(List<Merge> due, long budget, long room) {
+  private List<MergePlan> affordable(List<MergePlan> due, long budget, long room) {
     int count = 0;
     for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
@@ -305,7 +308,7 @@ public final class Compactor {
   }
 
   private Optional<Segment> write(
-      List<Layer> inputs, Slice slice, List<Layer> beneath, List<Layer> lenders)
+      List<Layer> inputs, KeySlice slice, List<Layer> beneath, List<Layer> lenders)
       throws IOException {
     return folder.write(
         epoch,
@@ -320,11 +323,11 @@ public final class Compactor {
   }
 
   /** What the merges leave of the segment at this place in the stack. */
-  private static List<Segment> remainder(Segment segment, int place, List<Merge> merges) {
+  private static List<Segment> remainder(Segment segment, int place, List<MergePlan> merges) {
     List<Segment> left = List.of(segment);
-    for (Merge merge : merges) {
+    for (MergePlan merge : merges) {
       if (merge.inputs().contains(place)) {
-        Slice gone = merge.slice();
+        KeySlice gone = merge.slice();
         left =
             left.stream()
                 .flatMap(piece -> piece.without(gone.first(), gone.last()).stream())

@@ -2,21 +2,21 @@ package coref.store.compaction;
 
 import coref.inference.dataflow.Table;
 import coref.store.segment.Layer;
-import coref.store.segment.Row;
+import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
-import coref.store.snapshot.Family;
+import coref.store.snapshot.TableFamily;
 import java.util.List;
 
 /** What one stage's writes say of one family's tables. */
 record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements Layer {
-  static Layer of(Layer writes, Family family) {
+  static Layer of(Layer writes, TableFamily family) {
     List<Table> tables =
-        writes.tables().stream().filter(table -> Family.of(table.id()) == family).toList();
+        writes.tables().stream().filter(table -> TableFamily.of(table.id()) == family).toList();
     return new FamilyLayer(writes, tables, writes.cleared() & family.tables());
   }
 
   @Override
-  public Row get(int table, long key) {
+  public LayerRow get(int table, long key) {
     return writes.get(table, key);
   }
 

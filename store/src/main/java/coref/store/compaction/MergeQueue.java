@@ -29,23 +29,23 @@ final class MergeQueue {
                 segment.blob(), segment.lastKey() - segment.firstKey() + 1.0, Double::sum));
   }
 
-  List<Merge> byReward(List<Merge> merges) {
+  List<MergePlan> byReward(List<MergePlan> merges) {
     return order(merges, Comparator.comparingDouble(this::reward));
   }
 
-  List<Merge> deepestFirst(List<Merge> merges) {
+  List<MergePlan> deepestFirst(List<MergePlan> merges) {
     return order(
         merges,
-        Comparator.comparingInt((Merge merge) -> merge.inputs().size())
+        Comparator.comparingInt((MergePlan merge) -> merge.inputs().size())
             .thenComparingDouble(this::reward));
   }
 
   /** One at a time, since each choice changes the rewards of its neighbours. */
-  private List<Merge> order(List<Merge> merges, Comparator<Merge> priority) {
-    List<Merge> left = new ArrayList<>(merges);
-    List<Merge> ordered = new ArrayList<>();
+  private List<MergePlan> order(List<MergePlan> merges, Comparator<MergePlan> priority) {
+    List<MergePlan> left = new ArrayList<>(merges);
+    List<MergePlan> ordered = new ArrayList<>();
     while (!left.isEmpty()) {
-      Merge next = Collections.max(left, priority);
+      MergePlan next = Collections.max(left, priority);
       left.remove(next);
       ordered.add(next);
       next.inputs().forEach(i -> widths.merge(stack.get(i).blob(), -widthOf(next), Double::sum));
@@ -54,7 +54,7 @@ final class MergeQueue {
   }
 
   /** The disk that it gives up, over about the least that it can write. */
-  private double reward(Merge merge) {
+  private double reward(MergePlan merge) {
     double held = 0;
     for (int input : merge.inputs()) {
       Segment segment = stack.get(input);
@@ -63,7 +63,7 @@ final class MergeQueue {
     return held / merge.largestInput();
   }
 
-  private static double widthOf(Merge merge) {
+  private static double widthOf(MergePlan merge) {
     return merge.slice().last() - merge.slice().first() + 1.0;
   }
 }

@@ -7,9 +7,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coref.inference.stages.decisions.Docket;
-import coref.inference.stages.decisions.Ruling.Signature;
-import coref.inference.stages.decisions.Verdict;
+import coref.inference.stages.decisions.DecisionEvent.Attribution;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -21,7 +21,7 @@ import java.util.List;
 /** A decision as the API and an export show it. */
 public final class DecisionJson {
   private static final ObjectReader STRICT =
-      Export.JSON
+      ExportFolder.JSON
           .reader()
           .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .with(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
@@ -29,14 +29,14 @@ public final class DecisionJson {
   private DecisionJson() {}
 
   /** The decision, and who made or revoked it. */
-  public static ObjectNode of(Decision decision, Signature signature) {
-    ObjectNode json = Export.JSON.createObjectNode();
+  public static ObjectNode of(Decision decision, Attribution signature) {
+    ObjectNode json = ExportFolder.JSON.createObjectNode();
     json.put("id", decision.id()).put("kind", decision.kind().label());
     decision.mentions().forEach(json.putArray("mentions")::add);
     return sign(json, signature);
   }
 
-  public static ObjectNode of(Verdict verdict) {
+  public static ObjectNode of(DecisionState verdict) {
     ObjectNode json = of(verdict.decision(), verdict.made());
     json.put("status", verdict.status().label()).put("in_force", verdict.inForce());
     verdict.contradicts().stream().map(Decision::id).forEach(json.putArray("contradicts")::add);
@@ -45,23 +45,25 @@ public final class DecisionJson {
   }
 
   /** With the ticket, by which a restore keeps the decisions in their order. */
-  public static byte[] toLine(Verdict verdict) {
+  public static byte[] toLine(DecisionState verdict) {
     return (of(verdict).put("ticket", verdict.made().ticket()) + "\n").getBytes(UTF_8);
   }
 
   /** Reads {@link #toLine}. The first exports have no tickets, and the times stand in for them. */
-  public static Verdict verdictIn(JsonNode json) {
+  public static DecisionState verdictIn(JsonNode json) {
     long ticket = json.has("ticket") ? json.path("ticket").asLong() : Math.max(1, timeIn(json));
-    if (ticket < 1 || ticket > Docket.END / 2) {
+    if (ticket < 1 || ticket > DecisionStore.END / 2) {
       throw new BadInputException("\"ticket\" is " + ticket + ", which coref never gave out");
     }
     List<Decision> contradicts = new ArrayList<>();
     for (JsonNode id : json.path("contradicts")) {
       contradicts.add(Decision.withId(id.asText()).orElseThrow(DecisionJson::notADecision));
     }
-    Signature revoked =
-        json.hasNonNull("revoked") ? signatureIn(json.path("revoked"), ticket + 1) : Signature.NONE;
-    return new Verdict(
+    Attribution revoked =
+        json.hasNonNull("revoked")
+            ? signatureIn(json.path("revoked"), ticket + 1)
+            : Attribution.NONE;
+    return new DecisionState(
         decisionIn(json),
         signatureIn(json, ticket),
         ticket,
@@ -70,8 +72,8 @@ public final class DecisionJson {
         contradicts);
   }
 
-  private static Signature signatureIn(JsonNode json, long ticket) {
-    return new Signature(
+  private static Attribution signatureIn(JsonNode json, long ticket) {
+    return new Attribution(
         ticket, timeIn(json), json.path("author").asText(""), json.path("note").asText(""));
   }
 
@@ -83,7 +85,7 @@ public final class DecisionJson {
     }
   }
 
-  private static ObjectNode sign(ObjectNode json, Signature signature) {
+  private static ObjectNode sign(ObjectNode json, Attribution signature) {
     return json.put("author", orNull(signature.author()))
         .put("note", orNull(signature.note()))
         .put("time", Instant.ofEpochMilli(signature.time()).toString());

@@ -1,6 +1,6 @@
 package coref.store.local;
 
-import coref.store.Blobs;
+import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -15,21 +15,22 @@ public final class LocalStorage implements Storage {
   private static final long LOG_FILE_BYTES = 32 << 20;
 
   private final FolderLock lock;
-  private final LocalPointer pointer;
-  private final LocalBlobs blobs;
-  private final LocalLog log;
+  private final LocalEpochPointer pointer;
+  private final LocalBlobStore blobs;
+  private final LocalIngestLog log;
 
   private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
     this.lock = lock;
-    this.blobs = new LocalBlobs(Durable.createFolder(folder.resolve("blobs")));
+    this.blobs = new LocalBlobStore(DurableFileOps.createFolder(folder.resolve("blobs")));
     this.pointer =
-        new LocalPointer(
-            Durable.createFolder(folder.resolve("epochs")), shards, blobs.list().isEmpty());
+        new LocalEpochPointer(
+            DurableFileOps.createFolder(folder.resolve("epochs")), shards, blobs.list().isEmpty());
     pointer.latest().blobs().forEach(blobs::reserve);
     long firstUnused =
         pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
     this.log =
-        new LocalLog(Durable.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
+        new LocalIngestLog(
+            DurableFileOps.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
   }
 
   /**
@@ -38,7 +39,7 @@ public final class LocalStorage implements Storage {
    * @param shards how many a new folder gets. An existing one keeps its own number
    */
   public static LocalStorage open(Path folder, int shards) throws IOException {
-    FolderLock lock = new FolderLock(Durable.createFolder(folder));
+    FolderLock lock = new FolderLock(DurableFileOps.createFolder(folder));
     try {
       return new LocalStorage(folder, shards, lock);
     } catch (IOException | RuntimeException e) {
@@ -53,7 +54,7 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
-  public Blobs blobs() {
+  public BlobStore blobs() {
     return blobs;
   }
 
@@ -69,10 +70,10 @@ public final class LocalStorage implements Storage {
 
   /** Only blobs whose files are gone. A damaged log is refused when it is opened. */
   @Override
-  public List<Unreadable> findUnreadable(Set<Long> wanted, Cut published, Cut cut) {
+  public List<UnreadableData> findUnreadable(Set<Long> wanted, Cut published, Cut cut) {
     return wanted.stream()
         .filter(blobs::isMissing)
-        .map(blob -> new Unreadable(blob, false, List.of()))
+        .map(blob -> new UnreadableData(blob, false, List.of()))
         .toList();
   }
 

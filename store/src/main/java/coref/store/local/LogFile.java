@@ -2,8 +2,8 @@ package coref.store.local;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import coref.store.log.Batch;
 import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -58,15 +58,15 @@ final class LogFile {
 
   static LogFile create(Path path) throws IOException {
     Files.createFile(path);
-    Durable.sync(path.getParent());
+    DurableFileOps.sync(path.getParent());
     return new LogFile(path);
   }
 
   static LogFile recover(Path path) throws IOException {
-    Durable.sync(path);
+    DurableFileOps.sync(path);
     LogFile file = new LogFile(path);
     try (InputStream in = file.openAt(0)) {
-      for (Batch batch; (batch = readEntry(in, file.bytes())) != null; ) {
+      for (LogEntry batch; (batch = readEntry(in, file.bytes())) != null; ) {
         file.count(List.of(batch));
       }
     }
@@ -88,11 +88,11 @@ final class LogFile {
   }
 
   /** Writes and syncs the batches. After a failure, nothing more may be appended. */
-  void append(List<Batch> batches) throws IOException {
+  void append(List<LogEntry> batches) throws IOException {
     long synced = bytes();
     try (FileChannel channel = FileChannel.open(path, WRITE)) {
       channel.position(synced);
-      for (Batch batch : batches) {
+      for (LogEntry batch : batches) {
         byte[] bytes = batch.bytes();
         Header header =
             new Header(synced, bytes.length, batch.mentions(), crc(bytes, 0, bytes.length));
@@ -106,13 +106,13 @@ final class LogFile {
     count(batches);
   }
 
-  void read(long first, long end, Consumer<Batch> consumer) throws IOException {
+  void read(long first, long end, Consumer<LogEntry> consumer) throws IOException {
     if (end > position().entries()) {
       throw new IOException(path + " has " + position().entries() + " entries; expected " + end);
     }
     try (InputStream in = openAt(offset(first))) {
       for (long entry = first; entry < end; entry++) {
-        Batch batch = readEntry(in, offset(entry));
+        LogEntry batch = readEntry(in, offset(entry));
         if (batch == null) {
           throw damaged(offset(entry));
         }
@@ -121,8 +121,8 @@ final class LogFile {
     }
   }
 
-  synchronized Cut.Position position() {
-    return new Cut.Position(offsets.size() - 1, mentions);
+  synchronized Cut.StreamPosition position() {
+    return new Cut.StreamPosition(offsets.size() - 1, mentions);
   }
 
   synchronized long bytes() {
@@ -137,8 +137,8 @@ final class LogFile {
     return offsets.getLong((int) entry);
   }
 
-  private synchronized void count(List<Batch> batches) {
-    for (Batch batch : batches) {
+  private synchronized void count(List<LogEntry> batches) {
+    for (LogEntry batch : batches) {
       offsets.add(bytes() + HEADER_BYTES + batch.bytes().length);
       mentions += batch.mentions();
     }
@@ -150,7 +150,7 @@ final class LogFile {
   }
 
   /** Null unless a whole, intact entry follows. */
-  private static Batch readEntry(InputStream in, long offset) throws IOException {
+  private static LogEntry readEntry(InputStream in, long offset) throws IOException {
     byte[] head = in.readNBytes(HEADER_BYTES);
     Header header = head.length == HEADER_BYTES ? Header.parse(head, 0, offset) : null;
     if (header == null) {
@@ -159,7 +159,7 @@ final class LogFile {
     byte[] bytes = in.readNBytes(header.length);
     boolean intact =
         bytes.length == header.length && crc(bytes, 0, bytes.length) == header.checksum;
-    return intact ? new Batch(header.mentions, bytes) : null;
+    return intact ? new LogEntry(header.mentions, bytes) : null;
   }
 
   private IOException damaged(long offset) {

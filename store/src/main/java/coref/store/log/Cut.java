@@ -11,20 +11,20 @@ import java.util.TreeMap;
  * @param streams how far each stream is covered. A stream that is complete and trimmed may be left
  *     out, if the log can tell it from one that is new
  */
-public record Cut(SortedMap<Long, Position> streams) implements Serializable {
+public record Cut(SortedMap<Long, StreamPosition> streams) implements Serializable {
   public static final Cut EMPTY = new Cut(new TreeMap<>());
 
   /** The start of a stream, up to here: how many entries, and how many mentions in them. */
-  public record Position(long entries, long mentions) implements Serializable {
-    public static final Position START = new Position(0, 0);
+  public record StreamPosition(long entries, long mentions) implements Serializable {
+    public static final StreamPosition START = new StreamPosition(0, 0);
   }
 
   public Cut {
     streams = Collections.unmodifiableSortedMap(new TreeMap<>(streams));
   }
 
-  public Position of(long stream) {
-    return streams.getOrDefault(stream, Position.START);
+  public StreamPosition of(long stream) {
+    return streams.getOrDefault(stream, StreamPosition.START);
   }
 
   /** How many mentions this cut holds and the earlier one does not, repeats included. */

@@ -5,18 +5,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Where acknowledged mentions wait for an epoch. An entry is a {@link Batch}. */
+/** Where acknowledged mentions wait for an epoch. An entry is a {@link LogEntry}. */
 public interface IngestLog {
   /** A gateway's end of the log. Thread-safe. */
   interface Appender extends AutoCloseable {
     /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
-    CompletableFuture<Void> append(Batch batch);
+    CompletableFuture<Void> append(LogEntry batch);
 
     /**
      * Appends one batch for each of the {@link NamePartitioner}'s partitions. A log whose epochs
      * are taken in passes gives each an entry of its partition.
      */
-    default CompletableFuture<Void> appendPartitions(List<Batch> batches) {
+    default CompletableFuture<Void> appendPartitions(List<LogEntry> batches) {
       return CompletableFuture.allOf(
           batches.stream().map(this::append).toArray(CompletableFuture[]::new));
     }
@@ -34,10 +34,10 @@ public interface IngestLog {
   Cut cut(Cut previous) throws IOException;
 
   /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
-  void read(long stream, long first, long end, Consumer<Batch> consumer) throws IOException;
+  void read(long stream, long first, long end, Consumer<LogEntry> consumer) throws IOException;
 
   /** Reads these entries of a stream, in order. */
-  default void read(long stream, long[] entries, Consumer<Batch> consumer) throws IOException {
+  default void read(long stream, long[] entries, Consumer<LogEntry> consumer) throws IOException {
     for (long entry : entries) {
       read(stream, entry, entry + 1, consumer);
     }
@@ -48,7 +48,7 @@ public interface IngestLog {
    * down may have such an entry, unless that is one of {@code goneNodes}.
    */
   default void readSurvivors(
-      long stream, long first, long end, List<String> goneNodes, Consumer<Batch> consumer)
+      long stream, long first, long end, List<String> goneNodes, Consumer<LogEntry> consumer)
       throws IOException {
     read(stream, first, end, consumer);
   }

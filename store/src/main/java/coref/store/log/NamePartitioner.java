@@ -2,8 +2,8 @@ package coref.store.log;
 
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
-import coref.model.features.Name;
-import coref.model.features.Words;
+import coref.model.features.ParsedName;
+import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,9 +20,9 @@ public final class NamePartitioner {
   /** Smaller entries would cost the log more than they save. */
   private static final int MIN_BYTES = 64 << 10;
 
-  private record Encoded(long hash, byte[] bytes) {}
+  private record EncodedMention(long hash, byte[] bytes) {}
 
-  private final List<Encoded> mentions = new ArrayList<>();
+  private final List<EncodedMention> mentions = new ArrayList<>();
   private long bytes;
 
   /** Any {@value #PARTITIONS} consecutive entries are one of each partition. */
@@ -34,7 +34,7 @@ public final class NamePartitioner {
   public void add(Mention mention) {
     ByteWriter out = new ByteWriter(512);
     mention.writeTo(out);
-    mentions.add(new Encoded(hashOfName(mention), out.toBytes()));
+    mentions.add(new EncodedMention(hashOfName(mention), out.toBytes()));
     bytes += out.size();
   }
 
@@ -44,10 +44,10 @@ public final class NamePartitioner {
   }
 
   /** Takes the mentions out: one batch for each partition, in order, or one if they are few. */
-  public List<Batch> take() {
-    mentions.sort(Comparator.comparingLong(Encoded::hash));
+  public List<LogEntry> take() {
+    mentions.sort(Comparator.comparingLong(EncodedMention::hash));
     int partitions = mentions.size() < PARTITIONS || bytes < MIN_BYTES ? 1 : PARTITIONS;
-    List<Batch> batches = new ArrayList<>();
+    List<LogEntry> batches = new ArrayList<>();
     int from = 0;
     for (int partition = 1; partition <= partitions; partition++) {
       int to = partition == partitions ? mentions.size() : startOf(partition);
@@ -55,7 +55,7 @@ public final class NamePartitioner {
       mentions
           .subList(from, to)
           .forEach(mention -> out.raw(mention.bytes, 0, mention.bytes.length));
-      batches.add(new Batch(to - from, out.toBytes()));
+      batches.add(new LogEntry(to - from, out.toBytes()));
       from = to;
     }
     mentions.clear();
@@ -81,11 +81,11 @@ public final class NamePartitioner {
   /** Alike for the usual ways to write one name, whatever the model. Never negative. */
   private static long hashOfName(Mention mention) {
     try {
-      List<String> words = Name.of(mention).words();
-      long hash = Hashes.of(0, Words.sound(words.get(0)));
+      List<String> words = ParsedName.of(mention).words();
+      long hash = Hashes.of(0, WordNormalizer.sound(words.get(0)));
       if (mention.type() == Mention.Type.PERSON) {
         // A sum, since either name may come first. A company's later words come and go.
-        hash += Hashes.of(0, Words.sound(words.get(words.size() - 1)));
+        hash += Hashes.of(0, WordNormalizer.sound(words.get(words.size() - 1)));
       }
       return hash >>> 1;
     } catch (RuntimeException unreadable) {

@@ -1,15 +1,15 @@
 package coref.store.lsm;
 
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ChunkReader;
 import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;
 import coref.store.segment.Layer.Seeker;
+import coref.store.segment.LayerRow;
 import coref.store.segment.MergedCursor;
-import coref.store.segment.Patch;
-import coref.store.segment.Row;
 import coref.store.segment.RowCursor;
+import coref.store.segment.RowPatch;
 import coref.store.segment.SegmentWriter;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -30,7 +30,7 @@ import java.util.function.IntFunction;
  * <p>The layers' bounds divide the keys into stretches. A read looks only at the layers that cover
  * its stretch and hold its table, down to the first that clears the table.
  */
-public final class LayerStack implements Rows {
+public final class LayerStack implements RowReader {
   private final List<Layer> layers;
   private final long[] stretches;
 
@@ -116,7 +116,7 @@ public final class LayerStack implements Rows {
       return null;
     }
     Layer[] column = layersOf(table, key);
-    Assembled found = assemble(key, column.length, i -> column[i].get(table.id(), key));
+    AssembledRow found = assemble(key, column.length, i -> column[i].get(table.id(), key));
     return found == null ? null : found.row;
   }
 
@@ -127,7 +127,7 @@ public final class LayerStack implements Rows {
       if (parsed != null) {
         return parsed;
       }
-      Row found = layer.get(table.id(), key);
+      LayerRow found = layer.get(table.id(), key);
       if (found != null) {
         byte[] row = found.isPatch() ? get(table, key) : found.row();
         return Layer.isTombstone(row) ? null : parser.apply(new ChunkReader(row));
@@ -137,32 +137,32 @@ public final class LayerStack implements Rows {
   }
 
   /** A row, and the patch that went into it, or null if it is stored whole. */
-  record Assembled(byte[] row, byte[] patch) {}
+  record AssembledRow(byte[] row, byte[] patch) {}
 
   /** For one thread's many look-ups in the table, fastest in ascending order. */
-  public Reader reader(Table table) {
-    return new Reader(table);
+  public PointReader reader(Table table) {
+    return new PointReader(table);
   }
 
   /** Keeps its position in each layer, so most of them cost a look-up only a probe of a filter. */
-  public final class Reader {
+  public final class PointReader {
     private final Table table;
     private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
     private final Seeker[][] byStretch = new Seeker[stretches.length][];
     private int stretch;
 
-    private Reader(Table table) {
+    private PointReader(Table table) {
       this.table = table;
     }
 
     /** The row, or null. */
     public byte[] get(long key) {
-      Assembled found = assemble(key);
+      AssembledRow found = assemble(key);
       return found == null ? null : found.row;
     }
 
     /** Null if there is no row. */
-    Assembled assemble(long key) {
+    AssembledRow assemble(long key) {
       if (key < 0) {
         return null;
       }
@@ -187,16 +187,16 @@ public final class LayerStack implements Rows {
   }
 
   /** From what each layer says of the key, newest first. Null if there is no row. */
-  private static Assembled assemble(long key, int layers, IntFunction<Row> rowOfLayer) {
+  private static AssembledRow assemble(long key, int layers, IntFunction<LayerRow> rowOfLayer) {
     byte[] patch = null;
     for (int i = 0; i < layers; i++) {
-      Row found = rowOfLayer.apply(i);
+      LayerRow found = rowOfLayer.apply(i);
       if (found != null) {
         if (!found.isPatch()) {
-          byte[] row = Patch.apply(found.row(), patch);
-          return Layer.isTombstone(row) ? null : new Assembled(row, patch);
+          byte[] row = RowPatch.apply(found.row(), patch);
+          return Layer.isTombstone(row) ? null : new AssembledRow(row, patch);
         }
-        patch = Patch.join(found.row(), patch);
+        patch = RowPatch.join(found.row(), patch);
       }
     }
     requireWhole(patch == null, key);
@@ -226,7 +226,7 @@ public final class LayerStack implements Rows {
   }
 
   public RowCursor cursor(Table table, long first, long last, boolean withTombstones) {
-    return new Cursor(table, Math.max(0, first), last, withTombstones);
+    return new StackCursor(table, Math.max(0, first), last, withTombstones);
   }
 
   /**
@@ -249,7 +249,7 @@ public final class LayerStack implements Rows {
         boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
         RowCursor rows = cursor(table, first, last, hidesOlder);
         boolean patched = hidesOlder && !table.kind().isText();
-        writer.write(table, patched ? new Patching(rows, older.reader(table)) : rows);
+        writer.write(table, patched ? new PatchingCursor(rows, older.reader(table)) : rows);
       }
     }
   }
@@ -260,7 +260,7 @@ public final class LayerStack implements Rows {
   }
 
   /** Merges one stretch after another. */
-  private final class Cursor implements RowCursor {
+  private final class StackCursor implements RowCursor {
     private final Table table;
     private final long last;
     private final boolean withTombstones;
@@ -268,7 +268,7 @@ public final class LayerStack implements Rows {
     private long reached;
     private byte[] row;
 
-    Cursor(Table table, long first, long last, boolean withTombstones) {
+    StackCursor(Table table, long first, long last, boolean withTombstones) {
       this.table = table;
       this.last = last;
       this.withTombstones = withTombstones;

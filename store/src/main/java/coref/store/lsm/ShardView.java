@@ -1,6 +1,6 @@
 package coref.store.lsm;
 
-import coref.inference.dataflow.Rows;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ChunkReader;
 import coref.store.segment.Layer;
@@ -12,7 +12,7 @@ import java.util.function.Function;
  * One shard of one snapshot. Thread-safe. While it is open, its files stay on this node. Reads that
  * are under way when it is closed finish; later ones throw {@link IllegalStateException}.
  */
-public final class ShardView implements Rows, AutoCloseable {
+public final class ShardView implements RowReader, AutoCloseable {
   private static final int CLOSED = 1 << 30;
 
   private final List<Layer> layers;

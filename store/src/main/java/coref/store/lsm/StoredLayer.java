@@ -5,7 +5,7 @@ import coref.model.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;
-import coref.store.segment.Row;
+import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
 import coref.store.segment.SegmentReader;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.function.Function;
  * The part of a segment that counts, read from the node's copy. A read that meets corruption has
  * the copy fetched again, and is repeated.
  */
-record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer {
+record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements Layer {
   @Override
   public List<Table> tables() {
     return copy.reader().tables();
@@ -38,7 +38,7 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
   }
 
   @Override
-  public Row get(int table, long key) {
+  public LayerRow get(int table, long key) {
     return copy.read(reader -> reader.get(table, key));
   }
 
@@ -52,7 +52,7 @@ record StoredLayer(LocalCopy copy, long firstKey, long lastKey) implements Layer
       }
 
       @Override
-      public Row get(HashedKey sought) {
+      public LayerRow get(HashedKey sought) {
         try {
           return rows.get(sought);
         } catch (CorruptSegmentException e) {

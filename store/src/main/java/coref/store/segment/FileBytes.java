@@ -23,11 +23,11 @@ import java.util.zip.CRC32C;
  * java.nio.channels.FileChannel}, which one interrupted reader would close for all. An asynchronous
  * channel ignores interrupts, and this one runs each read on the thread that asks.
  */
-public final class FileBytes implements Bytes {
+public final class FileBytes implements SegmentBytes {
   /** Each thread keeps a native buffer as large as its largest read. */
   private static final int MOST_AT_ONCE = 64 << 10;
 
-  private static final ExecutorService CALLER = new Caller();
+  private static final ExecutorService CALLER = new DirectExecutor();
 
   private final AsynchronousFileChannel channel;
   private final long length;
@@ -102,7 +102,7 @@ public final class FileBytes implements Bytes {
   }
 
   /** Runs each task at once, on the thread that submits it. */
-  private static final class Caller extends AbstractExecutorService {
+  private static final class DirectExecutor extends AbstractExecutorService {
     @Override
     public void execute(Runnable task) {
       task.run();

@@ -1,8 +1,8 @@
 package coref.store.segment;
 
 /**
- * A key with the bits that it sets in a line of a {@link KeyFilter}. They are the same in every
- * layer, so a look-up works them out once.
+ * A key with the bits that it sets in a line of a {@link KeyBloomFilter}. They are the same in
+ * every layer, so a look-up works them out once.
  */
 public final class HashedKey {
   public final long key;

@@ -35,7 +35,7 @@ public interface Layer {
   long cleared();
 
   /** Null if this layer does not mention the key. */
-  Row get(int table, long key);
+  LayerRow get(int table, long key);
 
   /** For one thread's many look-ups in the table. */
   default Seeker seeker(int table) {
@@ -45,12 +45,12 @@ public interface Layer {
   /** Looks keys up, fastest in ascending order. It is of no further use once it has thrown. */
   interface Seeker {
     /** Null if the layer does not mention the key. The row is valid until the next call. */
-    Row get(HashedKey sought);
+    LayerRow get(HashedKey sought);
   }
 
   /**
    * Streams the key's row through the parser, if it is stored whole and is {@linkplain
-   * LargeRow#MIN_BYTES large}. Otherwise null, and {@link #get} has the answer.
+   * LargeRowReader#MIN_BYTES large}. Otherwise null, and {@link #get} has the answer.
    */
   default <T> T parseIfLarge(int table, long key, Function<ChunkReader, T> parser) {
     return null;

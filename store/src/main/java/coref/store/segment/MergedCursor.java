@@ -54,9 +54,9 @@ public final class MergedCursor implements RowCursor {
     for (int i = winner; i < cursors.length; i++) {
       if (keys[i] == key) {
         if (!cursors[i].isPatch()) {
-          return Patch.apply(cursors[i].row(), patch);
+          return RowPatch.apply(cursors[i].row(), patch);
         }
-        patch = Patch.join(cursors[i].row(), patch);
+        patch = RowPatch.join(cursors[i].row(), patch);
       }
     }
     return patch;

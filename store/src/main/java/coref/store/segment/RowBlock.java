@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** A few neighbouring rows of one table: the unit that is checked, and compressed. */
-final class RowBlock implements Row {
+final class RowBlock implements LayerRow {
   // A row's size is stored plus FIRST_SIZE, and the numbers below that are marks.
   private static final int TOMBSTONE = 0;
   private static final int PATCH = 1;

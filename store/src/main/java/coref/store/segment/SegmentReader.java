@@ -24,7 +24,7 @@ public final class SegmentReader implements Layer {
   private final List<Table> tables;
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
-  public SegmentReader(Bytes bytes) {
+  public SegmentReader(SegmentBytes bytes) {
     int version = version(bytes);
     ByteReader contents = new ByteReader(contents(bytes, version));
     List<Table> found = new ArrayList<>();
@@ -42,10 +42,10 @@ public final class SegmentReader implements Layer {
   }
 
   public static SegmentReader of(byte[] segment) {
-    return new SegmentReader(Bytes.wrap(segment));
+    return new SegmentReader(SegmentBytes.wrap(segment));
   }
 
-  private static int version(Bytes bytes) {
+  private static int version(SegmentBytes bytes) {
     ByteReader head = new ByteReader(bytes.copy(0, HEADER_BYTES));
     if (head.fixed64() != SegmentWriter.MAGIC) {
       throw new CorruptSegmentException("it does not begin like a segment");
@@ -59,7 +59,7 @@ public final class SegmentReader implements Layer {
     return version;
   }
 
-  private static byte[] contents(Bytes bytes, int version) {
+  private static byte[] contents(SegmentBytes bytes, int version) {
     long end = bytes.length() - FOOTER_BYTES;
     ByteReader footer = new ByteReader(bytes.copy(end, FOOTER_BYTES));
     int length = footer.fixed32();
@@ -86,7 +86,7 @@ public final class SegmentReader implements Layer {
   }
 
   @Override
-  public Row get(int table, long key) {
+  public LayerRow get(int table, long key) {
     return readers[table] == null ? null : readers[table].get(key);
   }
 

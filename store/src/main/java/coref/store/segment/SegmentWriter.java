@@ -27,7 +27,7 @@ public final class SegmentWriter {
 
   static final int VERSION = 7;
 
-  private final Output out;
+  private final ChecksummedOutput out;
   private final boolean compressText;
   private final List<TableHeader> headers = new ArrayList<>();
   private final Map<Integer, byte[]> borrowed = new HashMap<>();
@@ -35,7 +35,7 @@ public final class SegmentWriter {
 
   /** Text is not worth compressing in a segment that lives for one epoch only. */
   public SegmentWriter(OutputStream stream, boolean compressText) throws IOException {
-    this.out = new Output(stream);
+    this.out = new ChecksummedOutput(stream);
     this.compressText = compressText;
     out.next().fixed64(MAGIC).fixed32(VERSION);
   }

@@ -8,7 +8,7 @@ import coref.model.codec.ByteWriter;
  * Where one table lies in a segment.
  *
  * @param index the offset of the index, which ends with the filter
- * @param keysPerLine that of the {@link KeyFilter}
+ * @param keysPerLine that of the {@link KeyBloomFilter}
  * @param dictionary empty unless the blocks are compressed
  */
 record TableHeader(
@@ -60,7 +60,7 @@ record TableHeader(
         in.varint(),
         in.count(),
         in.fixed32(),
-        version > SegmentReader.OLDEST_VERSION ? in.varint() : KeyFilter.HASHED,
+        version > SegmentReader.OLDEST_VERSION ? in.varint() : KeyBloomFilter.HASHED,
         in.bytes());
   }
 }

@@ -11,17 +11,17 @@ import java.nio.ByteOrder;
 final class TableIndex {
   private final long[] lastKeys;
   private final long[] ends;
-  private final KeyFilter filter;
+  private final KeyBloomFilter filter;
   private final double blocksPerKey;
 
-  TableIndex(Bytes bytes, TableHeader header) {
+  TableIndex(SegmentBytes bytes, TableHeader header) {
     byte[] stored = bytes.copy(header.index(), header.indexBytes());
     if (RowBlock.crc(stored, 0, stored.length) != header.indexChecksum()) {
       throw new CorruptSegmentException(
           "the index of " + header.table().name() + " fails its check");
     }
     long filterBytes = stored.length - (long) header.blocks() * (Long.BYTES + Integer.BYTES);
-    require(filterBytes >= KeyFilter.LINE_WORDS * Long.BYTES, header);
+    require(filterBytes >= KeyBloomFilter.LINE_WORDS * Long.BYTES, header);
     ByteBuffer in = ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN);
     lastKeys = new long[header.blocks() + 1];
     ends = new long[header.blocks() + 1];
@@ -36,7 +36,7 @@ final class TableIndex {
         header);
     long[] words = new long[in.remaining() / Long.BYTES];
     in.asLongBuffer().get(words);
-    filter = new KeyFilter(words, header.firstKey(), header.keysPerLine());
+    filter = new KeyBloomFilter(words, header.firstKey(), header.keysPerLine());
     blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
   }
 
@@ -47,7 +47,7 @@ final class TableIndex {
     }
   }
 
-  KeyFilter filter() {
+  KeyBloomFilter filter() {
     return filter;
   }
 

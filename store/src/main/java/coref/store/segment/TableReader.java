@@ -1,7 +1,7 @@
 package coref.store.segment;
 
 import coref.model.codec.ChunkReader;
-import coref.store.segment.Bytes.Window;
+import coref.store.segment.SegmentBytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Optional;
@@ -21,7 +21,7 @@ final class TableReader {
   /** Copying so many bytes costs as much as a read, even of a file that is cached. */
   private static final int CLOSE = 8 << 10;
 
-  private final Bytes bytes;
+  private final SegmentBytes bytes;
   private final TableHeader header;
 
   /** Null unless the blocks are compressed. */
@@ -36,24 +36,24 @@ final class TableReader {
    */
   private final AtomicReference<WeakReference<BlockSeeker>> idle = new AtomicReference<>();
 
-  private record CopiedRow(byte[] row, boolean isPatch) implements Row {}
+  private record CopiedRow(byte[] row, boolean isPatch) implements LayerRow {}
 
-  TableReader(Bytes bytes, TableHeader header) {
+  TableReader(SegmentBytes bytes, TableHeader header) {
     this.bytes = bytes;
     this.dictionary =
         header.dictionary().length == 0 ? null : TextDictionary.open(header.dictionary());
     this.header = dictionary == null ? header : header.sharing(dictionary.stored());
   }
 
-  Row get(long key) {
+  LayerRow get(long key) {
     if (key < header.firstKey()
         || key > header.lastKey()
         || !index().filter().mayHold(new HashedKey(key))) {
       return null;
     }
     BlockSeeker seeker = borrow();
-    Row found = seeker.read(key);
-    Row copied = found == null ? null : new CopiedRow(found.row(), found.isPatch());
+    LayerRow found = seeker.read(key);
+    LayerRow copied = found == null ? null : new CopiedRow(found.row(), found.isPatch());
     giveBack(seeker);
     return copied;
   }
@@ -69,17 +69,17 @@ final class TableReader {
     TableIndex index = index();
     int number = index.find(key);
     return isLarge(index, number) && index.lastKey(number) == key
-        ? new LargeRow(bytes, index.end(number - 1), index.end(number)).parse(parser)
+        ? new LargeRowReader(bytes, index.end(number - 1), index.end(number)).parse(parser)
         : null;
   }
 
   /** Such a block holds one row, so the index knows its key. */
   private static boolean isLarge(TableIndex index, int number) {
-    return index.end(number) - index.end(number - 1) >= LargeRow.MIN_BYTES;
+    return index.end(number) - index.end(number - 1) >= LargeRowReader.MIN_BYTES;
   }
 
   RowCursor cursor(long first, long last) {
-    return new Cursor(Math.max(first, header.firstKey()), Math.min(last, header.lastKey()));
+    return new TableCursor(Math.max(first, header.firstKey()), Math.min(last, header.lastKey()));
   }
 
   long bytes(long first, long last) {
@@ -131,7 +131,7 @@ final class TableReader {
     private final long firstKey = header.firstKey();
     private final long lastKey = header.lastKey();
     private final TableIndex index = index();
-    private final KeyFilter filter = index.filter();
+    private final KeyBloomFilter filter = index.filter();
     private Window window = Window.NONE;
 
     /** The number of {@link #block}, or 0 if there is none. */
@@ -140,12 +140,12 @@ final class TableReader {
     private RowBlock block;
 
     @Override
-    public Row get(HashedKey sought) {
+    public LayerRow get(HashedKey sought) {
       long key = sought.key;
       return key < firstKey || key > lastKey || !filter.mayHold(sought) ? null : read(key);
     }
 
-    Row read(long key) {
+    LayerRow read(long key) {
       int wanted = blockOf(key);
       // A false positive of the filter must not load another key's large row.
       if (isLarge(index, wanted) && index.lastKey(wanted) != key) {
@@ -200,7 +200,7 @@ final class TableReader {
     return new RowBlock(plain, 0, plain.length, before);
   }
 
-  private final class Cursor implements RowCursor {
+  private final class TableCursor implements RowCursor {
     private final long first;
     private final long last;
     private BlockSeeker seeker;
@@ -209,7 +209,7 @@ final class TableReader {
     private RowBlock block;
     private boolean ended;
 
-    Cursor(long first, long last) {
+    TableCursor(long first, long last) {
       this.first = first;
       this.last = last;
     }
@@ -254,7 +254,7 @@ final class TableReader {
 
     private boolean lacksGroup() {
       return header.table().kind().isGrouped()
-          && KeyFilter.inOneGroup(first, last)
+          && KeyBloomFilter.inOneGroup(first, last)
           && !index().filter().mayHoldGroupOf(first);
     }
 

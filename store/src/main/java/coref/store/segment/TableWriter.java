@@ -15,9 +15,9 @@ final class TableWriter implements AutoCloseable {
   private static final int COMPRESSED_BLOCK_BYTES = 2048;
 
   /** A full block, and its last key. */
-  private record Sealed(byte[] bytes, long last) {}
+  private record FullBlock(byte[] bytes, long last) {}
 
-  private final Output out;
+  private final ChecksummedOutput out;
   private final Table table;
   private final boolean compressed;
   private final Optional<byte[]> borrowed;
@@ -27,7 +27,7 @@ final class TableWriter implements AutoCloseable {
   private final ByteWriter block = new ByteWriter();
 
   /** The first blocks of a compressed table wait here until there are enough for a dictionary. */
-  private final List<Sealed> waiting = new ArrayList<>();
+  private final List<FullBlock> waiting = new ArrayList<>();
 
   private long waitingBytes;
   private int blocks;
@@ -35,7 +35,7 @@ final class TableWriter implements AutoCloseable {
   private ZstdCompressCtx compressor;
   private long last;
 
-  TableWriter(Output out, Table table, boolean compressed, Optional<byte[]> borrowed) {
+  TableWriter(ChecksummedOutput out, Table table, boolean compressed, Optional<byte[]> borrowed) {
     this.borrowed = borrowed;
     this.out = out;
     this.table = table;
@@ -75,7 +75,7 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
-    KeyFilter filter = KeyFilter.of(keys, table.kind().isGrouped());
+    KeyBloomFilter filter = KeyBloomFilter.of(keys, table.kind().isGrouped());
     for (long word : filter.words()) {
       index.fixed64(word);
     }
@@ -99,7 +99,7 @@ final class TableWriter implements AutoCloseable {
   private void seal() throws IOException {
     byte[] bytes = block.toBytes();
     block.clear();
-    waiting.add(new Sealed(bytes, last));
+    waiting.add(new FullBlock(bytes, last));
     waitingBytes += bytes.length;
     if (!compressed || compressor != null || isLarge()) {
       writeWaiting();
@@ -116,10 +116,10 @@ final class TableWriter implements AutoCloseable {
       dictionary =
           borrowed.isPresent() && isLarge()
               ? borrowed.get()
-              : TextCodec.dictionary(waiting.stream().map(Sealed::bytes).toList(), isLarge());
+              : TextCodec.dictionary(waiting.stream().map(FullBlock::bytes).toList(), isLarge());
       compressor = TextCodec.compressor(dictionary);
     }
-    for (Sealed sealed : waiting) {
+    for (FullBlock sealed : waiting) {
       byte[] stored = compressed ? compressor.compress(sealed.bytes) : sealed.bytes;
       out.write(stored);
       out.next().fixed32(RowBlock.crc(stored, 0, stored.length));

@@ -36,40 +36,40 @@ public interface EpochPointer {
   void retireBefore(long epoch) throws IOException, DeposedException;
 
   /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
-  Attempts attempts() throws IOException;
+  EpochAttempts attempts() throws IOException;
 
   /**
    * Replaces the record of attempts.
    *
    * @throws DeposedException unless the caller leads
    */
-  void record(Attempts attempts) throws IOException, DeposedException;
+  void record(EpochAttempts attempts) throws IOException, DeposedException;
 
   /** How far the idle search had come when it last said so. It may lag. */
-  IdleProgress idleProgress() throws IOException;
+  IdleSearchProgress idleProgress() throws IOException;
 
   /**
    * Replaces the record of the idle search.
    *
    * @throws DeposedException unless the caller leads
    */
-  void record(IdleProgress progress) throws IOException, DeposedException;
+  void record(IdleSearchProgress progress) throws IOException, DeposedException;
 
   /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
-  Damage damage() throws IOException;
+  DataLoss damage() throws IOException;
 
   /**
    * Replaces the record of damage.
    *
    * @throws DeposedException unless the caller leads
    */
-  void record(Damage damage) throws IOException, DeposedException;
+  void record(DataLoss damage) throws IOException, DeposedException;
 
   /** What an operator last agreed to give up. It may lag. */
-  Damage.Consent consent() throws IOException;
+  DataLoss.SalvageConsent consent() throws IOException;
 
   /** Replaces that. Any node may. */
-  void consent(Damage.Consent consent) throws IOException;
+  void consent(DataLoss.SalvageConsent consent) throws IOException;
 
   /** Asks for a refit, durably. Any node may. */
   void requestRefit() throws IOException;

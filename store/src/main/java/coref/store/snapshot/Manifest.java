@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.dataflow.Sharding;
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.log.Cut;
@@ -35,9 +35,9 @@ public record Manifest(
     long epoch,
     long publishedAt,
     Cut cut,
-    Resolution resolution,
+    ResolutionState resolution,
     long refitRequests,
-    Stacks stacks,
+    SegmentStacks stacks,
     EpochReport report,
     Provenance provenance) {
 
@@ -50,11 +50,11 @@ public record Manifest(
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** All but the segments, which are too many for JSON. */
-  private record Head(
+  private record Header(
       long epoch,
       long publishedAt,
       Cut cut,
-      Resolution resolution,
+      ResolutionState resolution,
       long refitRequests,
       EpochReport report,
       Provenance provenance) {}
@@ -64,16 +64,24 @@ public record Manifest(
       long epoch,
       long publishedAt,
       Cut cut,
-      Resolution resolution,
+      ResolutionState resolution,
       List<List<Segment>> segments,
       EpochReport report) {
-    this(epoch, publishedAt, cut, resolution, 0, new Stacks(segments), report, Provenance.NEW);
+    this(
+        epoch,
+        publishedAt,
+        cut,
+        resolution,
+        0,
+        new SegmentStacks(segments),
+        report,
+        Provenance.NEW);
   }
 
   /** Epoch 0. */
   public static Manifest empty(int shards, long now) {
     List<List<Segment>> none = Collections.nCopies(shards, List.of());
-    return new Manifest(0, now, Cut.EMPTY, Resolution.EMPTY, none, EpochReport.NONE);
+    return new Manifest(0, now, Cut.EMPTY, ResolutionState.EMPTY, none, EpochReport.NONE);
   }
 
   public Sharding sharding() {
@@ -87,7 +95,7 @@ public record Manifest(
 
   /** Whether its derived tables are of another format, and so have to be rebuilt to be read. */
   public boolean needsUpgrade() {
-    return resolution.mentions() > 0 && !provenance.format().equals(Format.CURRENT);
+    return resolution.mentions() > 0 && !provenance.format().equals(FormatVersions.CURRENT);
   }
 
   /** The epoch that this one replaces as the newest. Only a restore passes over numbers. */
@@ -95,7 +103,7 @@ public record Manifest(
     return provenance.epochBefore(epoch);
   }
 
-  /** Each shard's stack. It may wait for the storage: see {@link Stacks}. */
+  /** Each shard's stack. It may wait for the storage: see {@link SegmentStacks}. */
   public List<List<Segment>> segments() {
     return stacks.segments();
   }
@@ -126,7 +134,8 @@ public record Manifest(
   private byte[] pack(Consumer<ByteWriter> ofShards) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(packed)) {
-      Head head = new Head(epoch, publishedAt, cut, resolution, refitRequests, report, provenance);
+      Header head =
+          new Header(epoch, publishedAt, cut, resolution, refitRequests, report, provenance);
       ByteWriter out = new ByteWriter().varint(VERSION).bytes(JSON.writeValueAsBytes(head));
       ofShards.accept(out.varint(stacks.shards()));
       gzip.write(out.toBytes());
@@ -139,17 +148,21 @@ public record Manifest(
   public static Manifest fromBytes(byte[] bytes) throws IOException {
     return unpack(
         bytes,
-        in -> new Stacks(Stream.generate(() -> Segment.read(in)).limit(in.count()).toList()));
+        in ->
+            new SegmentStacks(Stream.generate(() -> Segment.read(in)).limit(in.count()).toList()));
   }
 
   /** A manifest whose segments are fetched when they are first asked for. */
-  public static Manifest fromOutline(byte[] bytes, Stacks.Source segments) throws IOException {
+  public static Manifest fromOutline(byte[] bytes, SegmentStacks.SegmentFetcher segments)
+      throws IOException {
     return unpack(
         bytes,
-        in -> new Stacks(LongStream.generate(in::fixed64).limit(in.count()).toArray(), segments));
+        in ->
+            new SegmentStacks(
+                LongStream.generate(in::fixed64).limit(in.count()).toArray(), segments));
   }
 
-  private static Manifest unpack(byte[] bytes, Function<ByteReader, Stacks> ofShards)
+  private static Manifest unpack(byte[] bytes, Function<ByteReader, SegmentStacks> ofShards)
       throws IOException {
     ByteReader in;
     try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
@@ -157,7 +170,8 @@ public record Manifest(
     }
     long version = in.varint();
     if (version > VERSION) {
-      throw new Format.TooNewException("of manifests " + version, Integer.toString(VERSION));
+      throw new FormatVersions.FormatTooNewException(
+          "of manifests " + version, Integer.toString(VERSION));
     }
     if (version < FIRST_VERSION) {
       throw new IOException(
@@ -166,12 +180,12 @@ public record Manifest(
               + ", which is too old to upgrade. Export with the build that wrote it, and restore that");
     }
     JsonNode json = JSON.readTree(in.bytes());
-    Format format =
+    FormatVersions format =
         version == FIRST_VERSION
-            ? Format.FIRST
-            : JSON.treeToValue(json.path("provenance").path("format"), Format.class);
+            ? FormatVersions.FIRST
+            : JSON.treeToValue(json.path("provenance").path("format"), FormatVersions.class);
     format.requireReadable();
-    Head head = JSON.treeToValue(json, Head.class);
+    Header head = JSON.treeToValue(json, Header.class);
     Provenance provenance =
         version == FIRST_VERSION ? new Provenance(format, null) : head.provenance;
     return new Manifest(

@@ -6,9 +6,9 @@ package coref.store.snapshot;
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
  */
-public record Provenance(Format format, Restore restore, Salvage salvage) {
+public record Provenance(FormatVersions format, RestoreInfo restore, SalvageInfo salvage) {
   /** Of a service that this build has founded. */
-  public static final Provenance NEW = new Provenance(Format.CURRENT, null);
+  public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
   /**
    * @param export names the export, the same for all of its slices
@@ -16,7 +16,7 @@ public record Provenance(Format format, Restore restore, Salvage salvage) {
    * @param epoch the first that holds the export. No epoch between the two was published here
    * @param lastTicket the highest that a restored decision has. New tickets are counted from it
    */
-  public record Restore(String export, long emptyEpoch, long epoch, long lastTicket) {}
+  public record RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket) {}
 
   /**
    * What was given up with ledgers that had lost every copy.
@@ -27,14 +27,14 @@ public record Provenance(Format format, Restore restore, Salvage salvage) {
    * @param mentions how many fewer than the snapshot before it has, new ones apart
    * @param decisions the same for decisions that stand
    */
-  public record Salvage(
+  public record SalvageInfo(
       long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions) {}
 
-  public Provenance(Format format, Restore restore) {
+  public Provenance(FormatVersions format, RestoreInfo restore) {
     this(format, restore, null);
   }
 
-  public Provenance after(Salvage last) {
+  public Provenance after(SalvageInfo last) {
     return new Provenance(format, restore, last);
   }
 
@@ -55,6 +55,6 @@ public record Provenance(Format format, Restore restore, Salvage salvage) {
 
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
-    return new Provenance(Format.CURRENT, restore, salvage);
+    return new Provenance(FormatVersions.CURRENT, restore, salvage);
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * counts. Compaction replaces a large file piece by piece, so the file may hold more.
  */
 public record Segment(
-    Family family, long blob, long bytes, int checksum, long firstKey, long lastKey)
+    TableFamily family, long blob, long bytes, int checksum, long firstKey, long lastKey)
     implements Serializable {
 
   /** What is left, in up to two pieces, when the keys from first to last no longer count. */
@@ -29,7 +29,7 @@ public record Segment(
 
   /** The segments that an export reads. They outlast the others in an old snapshot. */
   public static List<Segment> recordOf(List<Segment> stack) {
-    return stack.stream().filter(one -> one.family == Family.RECORD).toList();
+    return stack.stream().filter(one -> one.family == TableFamily.RECORD).toList();
   }
 
   /** The size of the files, each counted once. */
@@ -58,7 +58,7 @@ public record Segment(
     List<Segment> stack = new ArrayList<>();
     long blob = 0;
     for (int left = in.count(); left > 0; left--) {
-      Family family = Family.withCode(in.count());
+      TableFamily family = TableFamily.withCode(in.count());
       blob += in.signed();
       stack.add(
           new Segment(

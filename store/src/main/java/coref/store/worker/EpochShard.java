@@ -31,11 +31,12 @@ final class EpochShard implements Shard {
   private final List<Layer> published;
   private final List<Layer> written;
   private final LayerStack beneath;
-  private final TableBuffer[] buffers = new TableBuffer[Table.MAX_TABLES];
-  private final LayerStack.Reader[] readers = new LayerStack.Reader[Table.MAX_TABLES];
+  private final MemTable[] buffers = new MemTable[Table.MAX_TABLES];
+  private final LayerStack.PointReader[] readers = new LayerStack.PointReader[Table.MAX_TABLES];
   private long cleared;
 
-  EpochShard(ShardTask task, List<Layer> published, List<Writes> earlier, MemoryBudget budget) {
+  EpochShard(
+      ShardTask task, List<Layer> published, List<StageWrites> earlier, MemoryBudget budget) {
     this.budget = budget;
     earlier.forEach(writes -> budget.reserve(writes.bytes().length));
     this.task = task;
@@ -76,7 +77,7 @@ final class EpochShard implements Shard {
 
   /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
   List<Layer> takeWritten() {
-    Writes own = pack();
+    StageWrites own = pack();
     return own.isEmpty()
         ? written
         : Stream.concat(written.stream(), Stream.of(SegmentReader.of(own.bytes()))).toList();
@@ -85,7 +86,7 @@ final class EpochShard implements Shard {
   @Override
   public byte[] get(Table table, long key) {
     stopIfInterrupted();
-    TableBuffer buffer = buffers[table.id()];
+    MemTable buffer = buffers[table.id()];
     byte[] row = buffer == null ? null : buffer.get(key);
     if (row != null) {
       return Layer.isTombstone(row) ? null : row;
@@ -93,7 +94,7 @@ final class EpochShard implements Shard {
     return isCleared(table) ? null : readerOf(table).get(key);
   }
 
-  private LayerStack.Reader readerOf(Table table) {
+  private LayerStack.PointReader readerOf(Table table) {
     if (readers[table.id()] == null) {
       readers[table.id()] = beneath.reader(table);
     }
@@ -131,7 +132,7 @@ final class EpochShard implements Shard {
               + ": send it to its shard");
     }
     if (buffers[table.id()] == null) {
-      buffers[table.id()] = new TableBuffer(table);
+      buffers[table.id()] = new MemTable(table);
     }
     budget.reserve(ROW_OVERHEAD + row.length);
     buffers[table.id()].put(key, row);
@@ -160,7 +161,7 @@ final class EpochShard implements Shard {
   }
 
   /** Ends the stage. Each table's rows are let go as soon as they are packed. */
-  Writes pack() {
+  StageWrites pack() {
     try {
       return packRows();
     } catch (IOException e) {
@@ -168,7 +169,7 @@ final class EpochShard implements Shard {
     }
   }
 
-  private Writes packRows() throws IOException {
+  private StageWrites packRows() throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     SegmentWriter writer = new SegmentWriter(out, false);
     writer.clear(cleared);
@@ -180,9 +181,9 @@ final class EpochShard implements Shard {
       }
     }
     if (writer.isEmpty()) {
-      return Writes.NONE;
+      return StageWrites.NONE;
     }
     writer.finish();
-    return new Writes(out.toByteArray());
+    return new StageWrites(out.toByteArray());
   }
 }

@@ -1,11 +1,11 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.MemoryBudget;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
@@ -23,7 +23,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     implements Serializable {
 
   /** What the stage wrote, sent and counted, and how long that took. */
-  public record Result(Writes writes, List<Packet> packets, Tally tally, long nanos) {}
+  public record Result(StageWrites writes, List<Packet> packets, Counters tally, long nanos) {}
 
   /**
    * Runs the stage on this thread.
@@ -31,7 +31,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
    * @param earlier this shard's writes in the epoch's earlier stages, oldest first
    * @param received what the stage before sent to this shard, in any order
    */
-  public Result run(Site site, List<Writes> earlier, List<Packet> received) {
+  public Result run(TaskEnvironment site, List<StageWrites> earlier, List<Packet> received) {
     long start = System.nanoTime();
     try (ShardView view = site.segments().open(base)) {
       return site.host(() -> run(view.layers(), earlier, received, start));
@@ -40,23 +40,26 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     }
   }
 
-  /** The same, for a shard that has no segments and a stage that needs no {@link Site}. */
-  public Result runWithoutStorage(List<Writes> earlier, List<Packet> received) {
+  /**
+   * The same, for a shard that has no segments and a stage that needs no {@link TaskEnvironment}.
+   */
+  public Result runWithoutStorage(List<StageWrites> earlier, List<Packet> received) {
     return run(List.of(), earlier, received, System.nanoTime());
   }
 
-  private Result run(List<Layer> layers, List<Writes> earlier, List<Packet> received, long start) {
+  private Result run(
+      List<Layer> layers, List<StageWrites> earlier, List<Packet> received, long start) {
     MemoryBudget budget = new MemoryBudget();
     EpochShard rows = new EpochShard(this, layers, earlier, budget);
-    Tally tally = new Tally();
+    Counters tally = new Counters();
     List<Packet> sent = exchange(rows, received, budget, tally);
     return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
   }
 
   /** The mail's buffers are garbage by the time that the rows are packed. */
   private List<Packet> exchange(
-      EpochShard rows, List<Packet> received, MemoryBudget budget, Tally tally) {
-    Mail mail = new Mail(shard, sharding, received, budget);
+      EpochShard rows, List<Packet> received, MemoryBudget budget, Counters tally) {
+    Exchange mail = new Exchange(shard, sharding, received, budget);
     stage.run(rows, mail, tally);
     return mail.close();
   }

@@ -30,7 +30,7 @@ final class FsyncTest {
   private static final String DONE = "coref.Done";
 
   @Name(DONE)
-  private static final class Done extends Event {}
+  private static final class DoneEvent extends Event {}
 
   @TempDir Path folder;
 
@@ -75,7 +75,7 @@ final class FsyncTest {
       List.of(WRITE, SYNC, DONE).forEach(event -> recording.enable(event).withoutThreshold());
       recording.start();
       action.call();
-      new Done().commit();
+      new DoneEvent().commit();
       recording.stop();
       recording.dump(dump);
     }

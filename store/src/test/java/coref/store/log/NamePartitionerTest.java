@@ -31,14 +31,14 @@ final class NamePartitionerTest {
 
   @Test
   void aNameOnHalfOfTheMentionsMakesNoPartitionMuchLarger() {
-    List<Batch> batches = partition(i -> i % 2 == 0 ? "Wei Wang" : word(i) + " " + word(~i));
+    List<LogEntry> batches = partition(i -> i % 2 == 0 ? "Wei Wang" : word(i) + " " + word(~i));
     assertThat(partitionsById(batches)).hasSize(MENTIONS);
     assertThat(batches)
         .hasSize(PARTITIONS)
         .allMatch(batch -> batch.mentions() <= 1.5 * MENTIONS / PARTITIONS);
   }
 
-  private static List<Batch> partition(IntFunction<String> names) {
+  private static List<LogEntry> partition(IntFunction<String> names) {
     NamePartitioner partitioner = new NamePartitioner();
     for (int i = 0; i < MENTIONS; i++) {
       partitioner.add(
@@ -47,7 +47,7 @@ final class NamePartitionerTest {
     return partitioner.take();
   }
 
-  private static Map<String, Integer> partitionsById(List<Batch> batches) {
+  private static Map<String, Integer> partitionsById(List<LogEntry> batches) {
     Map<String, Integer> partitions = new HashMap<>();
     for (int i = 0; i < batches.size(); i++) {
       int partition = i;

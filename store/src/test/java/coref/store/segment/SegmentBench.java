@@ -4,7 +4,7 @@ import coref.inference.dataflow.Table;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.LayerStack;
-import coref.store.lsm.SegmentFolder;
+import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class SegmentBench {
   public static void main(String[] args) throws IOException {
     Path served = Path.of(args[0]);
     try (Storage storage = LocalStorage.open(served, 1);
-        SegmentFolder folder = new SegmentFolder(served.resolve("segments"), storage.blobs())) {
+        SegmentCache folder = new SegmentCache(served.resolve("segments"), storage.blobs())) {
       Manifest manifest = storage.pointer().latest();
       try (ShardView view =
           folder.open(manifest.segments().stream().flatMap(List::stream).toList())) {

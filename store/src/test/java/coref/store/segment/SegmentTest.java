@@ -8,7 +8,7 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.ChunkReader;
-import coref.store.Seeds;
+import coref.store.TestSeeds;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public final class SegmentTest {
   static final Table GROUPED = new Table(1, "grouped", Table.Kind.GROUPED_TEXT);
   public static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);
 
-  private final Random random = Seeds.random();
+  private final Random random = TestSeeds.random();
 
   public static RowCursor cursor(NavigableMap<Long, byte[]> rows) {
     Iterator<Map.Entry<Long, byte[]>> entries = rows.entrySet().iterator();
@@ -158,8 +158,8 @@ public final class SegmentTest {
     LongSupplier clustered = () -> uniform() >>> random.nextInt(30);
     for (LongSupplier keys : List.of(this::uniform, clustered)) {
       long[] held = LongStream.generate(keys).limit(20_000).sorted().toArray();
-      KeyFilter filter = KeyFilter.of(LongList.of(held), false);
-      assertThat(filter.keysPerLine() == KeyFilter.HASHED).isEqualTo(keys == clustered);
+      KeyBloomFilter filter = KeyBloomFilter.of(LongList.of(held), false);
+      assertThat(filter.keysPerLine() == KeyBloomFilter.HASHED).isEqualTo(keys == clustered);
       assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mayHold)).isTrue();
       assertThat(
               LongStream.of(held)
@@ -186,7 +186,7 @@ public final class SegmentTest {
 
   @Test
   void aLargeRowIsStreamedWholeAndDamageBeyondWhatTheParserReadsIsNoticed() throws IOException {
-    byte[] large = new byte[3 * LargeRow.MIN_BYTES];
+    byte[] large = new byte[3 * LargeRowReader.MIN_BYTES];
     random.nextBytes(large);
     byte[] segment = write(new TreeMap<>(Map.of(5L, new byte[9], 7L, large)));
     SegmentReader reader = SegmentReader.of(segment);
@@ -297,7 +297,7 @@ public final class SegmentTest {
   }
 
   private static byte[] get(SegmentReader reader, int table, long key) {
-    Row found = reader.get(table, key);
+    LayerRow found = reader.get(table, key);
     return found == null ? null : found.row();
   }
 }

@@ -3,7 +3,7 @@ package coref.store.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.schema.Resolution;
+import coref.inference.schema.ResolutionState;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.List;
@@ -14,9 +14,9 @@ class ManifestTest {
   private final Manifest whole = withChecksum(1);
 
   private static Manifest withChecksum(int checksum) {
-    Segment segment = new Segment(Family.RECORD, 7, 100, checksum, 0, Long.MAX_VALUE);
+    Segment segment = new Segment(TableFamily.RECORD, 7, 100, checksum, 0, Long.MAX_VALUE);
     List<List<Segment>> stacks = List.of(List.of(), List.of(segment));
-    return new Manifest(1, 0, Cut.EMPTY, Resolution.EMPTY, stacks, EpochReport.NONE);
+    return new Manifest(1, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
   }
 
   @Test
@@ -31,8 +31,8 @@ class ManifestTest {
             });
 
     assertThat(outline).isEqualTo(whole);
-    assertThat(outline.stacks().name(0)).isEqualTo(Stacks.EMPTY);
-    assertThat(outline.stacks().name(1)).isEqualTo(Stacks.nameOf(whole.segments().get(1)));
+    assertThat(outline.stacks().name(0)).isEqualTo(SegmentStacks.EMPTY);
+    assertThat(outline.stacks().name(1)).isEqualTo(SegmentStacks.nameOf(whole.segments().get(1)));
     assertThat(fetches).hasValue(0);
 
     assertThat(outline.segments()).isEqualTo(whole.segments());

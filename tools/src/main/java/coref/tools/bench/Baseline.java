@@ -1,44 +1,44 @@
 package coref.tools.bench;
 
-import coref.inference.context.Settings;
-import coref.inference.context.Settings.Placement;
-import coref.inference.sampler.Tactics;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.InferenceSettings.PlacementStrategy;
+import coref.inference.sampler.SamplerSettings;
 import java.util.Locale;
 
 /** The search that ships, and the ones that it is measured against. */
 public enum Baseline {
-  STANDARD(Tactics.STANDARD, Placement.EDGES),
-  ZERO_TEMPERATURE(new Tactics(true, true, 0, 1), Placement.EDGES),
-  LONG_ANNEALING(new Tactics(true, true, 4, 20), Placement.EDGES),
-  NO_SUB_ENTITIES(new Tactics(true, false, 1, 1), Placement.EDGES),
-  NO_SUPER_ENTITIES(Tactics.STANDARD, Placement.NAMES),
-  RANDOM_PLACEMENT(Tactics.STANDARD, Placement.RANDOM),
+  STANDARD(SamplerSettings.STANDARD, PlacementStrategy.EDGES),
+  ZERO_TEMPERATURE(new SamplerSettings(true, true, 0, 1), PlacementStrategy.EDGES),
+  LONG_ANNEALING(new SamplerSettings(true, true, 4, 20), PlacementStrategy.EDGES),
+  NO_SUB_ENTITIES(new SamplerSettings(true, false, 1, 1), PlacementStrategy.EDGES),
+  NO_SUPER_ENTITIES(SamplerSettings.STANDARD, PlacementStrategy.NAMES),
+  RANDOM_PLACEMENT(SamplerSettings.STANDARD, PlacementStrategy.RANDOM),
   /** One worker owns everything: what distribution has to live up to. */
-  ONE_WORKER(Tactics.STANDARD, Placement.RANDOM),
+  ONE_WORKER(SamplerSettings.STANDARD, PlacementStrategy.RANDOM),
   /** The paper's proposals, on one worker so that placement does not hold them back too. */
-  UNIFORM_PROPOSALS(new Tactics(false, true, 0, 50), Placement.RANDOM),
+  UNIFORM_PROPOSALS(new SamplerSettings(false, true, 0, 50), PlacementStrategy.RANDOM),
   /** The paper's flat model: uniform moves of mentions, and random placement. */
-  PAPER(new Tactics(false, false, 1, 50), Placement.RANDOM);
+  PAPER(new SamplerSettings(false, false, 1, 50), PlacementStrategy.RANDOM);
 
   @SuppressWarnings("ImmutableEnumChecker") // A record of primitives.
-  private final Tactics tactics;
+  private final SamplerSettings tactics;
 
-  private final Placement placement;
+  private final PlacementStrategy placement;
 
-  Baseline(Tactics tactics, Placement placement) {
+  Baseline(SamplerSettings tactics, PlacementStrategy placement) {
     this.tactics = tactics;
     this.placement = placement;
   }
 
   /** One round an epoch, so that there is a whole assignment to look at after each. */
-  public Settings settings(long seed) {
-    return new Settings(
+  public InferenceSettings settings(long seed) {
+    return new InferenceSettings(
         seed,
         tactics,
         placement,
         1,
-        Settings.STANDARD.sliceMentions(),
-        Settings.STANDARD.taskBytes());
+        InferenceSettings.STANDARD.sliceMentions(),
+        InferenceSettings.STANDARD.taskBytes());
   }
 
   public int shards(int available) {
@@ -47,7 +47,7 @@ public enum Baseline {
 
   /** Whether it knows when it is done. Random placement never does. */
   public boolean settles() {
-    return placement == Placement.EDGES;
+    return placement == PlacementStrategy.EDGES;
   }
 
   public String label() {

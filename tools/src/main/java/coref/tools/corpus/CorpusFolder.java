@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,11 +30,11 @@ public final class CorpusFolder {
   private static final int CHUNK = 2000;
   private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator(null);
 
-  private final Corpus corpus;
+  private final SyntheticCorpus corpus;
   private final CorpusPart part;
   private final int threads;
 
-  public CorpusFolder(Corpus corpus, CorpusPart part, int threads) {
+  public CorpusFolder(SyntheticCorpus corpus, CorpusPart part, int threads) {
     this.corpus = corpus;
     this.part = part;
     this.threads = threads;
@@ -46,9 +46,9 @@ public final class CorpusFolder {
   }
 
   /** The corpus that was written to this folder. */
-  public static Corpus read(Path folder) {
+  public static SyntheticCorpus read(Path folder) {
     try {
-      return new Corpus(Recipe.fromText(Files.readString(folder.resolve(RECIPE))));
+      return new SyntheticCorpus(CorpusSpec.fromText(Files.readString(folder.resolve(RECIPE))));
     } catch (IOException | IllegalArgumentException e) {
       throw new BadInputException(
           folder.resolve(RECIPE) + ": missing or damaged; give a folder that coref generate wrote");
@@ -83,7 +83,7 @@ public final class CorpusFolder {
       OutputStream truth,
       LongConsumer progress)
       throws IOException {
-    Queue<CompletableFuture<Chunk>> underWay = new ArrayDeque<>();
+    Queue<CompletableFuture<GeneratedChunk>> underWay = new ArrayDeque<>();
     long end = part.to(corpus.size(day));
     for (long next = part.from(corpus.size(day)); next < end || !underWay.isEmpty(); ) {
       for (; next < end && underWay.size() < 2 * threads; next += CHUNK) {
@@ -92,16 +92,16 @@ public final class CorpusFolder {
             CompletableFuture.supplyAsync(
                 () -> chunk(day, from, Math.min(from + CHUNK, end)), pool));
       }
-      Chunk chunk = underWay.remove().join();
+      GeneratedChunk chunk = underWay.remove().join();
       chunk.mentions.writeTo(mentions);
       truth.write(chunk.truth);
       progress.accept(chunk.size);
     }
   }
 
-  private record Chunk(long size, ByteArrayOutputStream mentions, byte[] truth) {}
+  private record GeneratedChunk(long size, ByteArrayOutputStream mentions, byte[] truth) {}
 
-  private Chunk chunk(int day, long from, long to) {
+  private GeneratedChunk chunk(int day, long from, long to) {
     ByteArrayOutputStream mentions = new ByteArrayOutputStream(CHUNK * 450);
     StringBuilder truth = new StringBuilder();
     try (JsonGenerator json = JSON.createGenerator(mentions)) {
@@ -120,7 +120,7 @@ public final class CorpusFolder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Chunk(to - from, mentions, truth.toString().getBytes(UTF_8));
+    return new GeneratedChunk(to - from, mentions, truth.toString().getBytes(UTF_8));
   }
 
   private static void writeLine(Mention mention, JsonGenerator json) {
@@ -136,7 +136,7 @@ public final class CorpusFolder {
     long queries = Math.min(100_000, Math.max(1000, corpus.size(0) / 20));
     try (JsonGenerator json = JSON.createGenerator(Files.newOutputStream(file))) {
       for (long number = part.from(queries); number < part.to(queries); number++) {
-        PlantedQuery query = corpus.query(number);
+        GeneratedQuery query = corpus.query(number);
         json.writeStartObject();
         if (query.byName()) {
           json.writeStringField("name", query.mention().name());

@@ -1,5 +1,6 @@
 /**
  * Generates a synthetic register whose true entities are known, for tests and benchmarks. Begin at
- * {@link Corpus}; {@code world} says who exists, and {@code filings} how they are written down.
+ * {@link SyntheticCorpus}; {@code world} says who exists, and {@code filings} how they are written
+ * down.
  */
 package coref.tools.corpus;

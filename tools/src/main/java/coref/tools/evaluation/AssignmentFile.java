@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
-import coref.model.mentions.Lines;
+import coref.model.mentions.LineReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ public record AssignmentFile(Path path) {
       throw new BadInputException(path + ": no such file, or not readable; check the path");
     }
     try (InputStream in = Files.newInputStream(path)) {
-      Lines lines = new Lines(in).keepingByteOrderMark();
+      LineReader lines = new LineReader(in).keepingByteOrderMark();
       try {
         while (lines.next()) {
           split(new String(lines.bytes(), UTF_8), consumer);

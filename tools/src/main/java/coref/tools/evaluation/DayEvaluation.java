@@ -2,8 +2,8 @@ package coref.tools.evaluation;
 
 import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
-import coref.tools.corpus.Corpus;
-import coref.tools.corpus.Truth;
+import coref.tools.corpus.GroundTruth;
+import coref.tools.corpus.SyntheticCorpus;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
@@ -14,19 +14,19 @@ import java.util.Map;
  * comes from the generator, so it needs no file.
  */
 public final class DayEvaluation {
-  private final Corpus corpus;
+  private final SyntheticCorpus corpus;
   private final int firstDay;
   private final int lastDay;
   private final long expected;
   private final LongSet touched = new LongOpenHashSet();
   private final BitSet seen = new BitSet();
-  private final Evaluation evaluation = new Evaluation();
+  private final ClusteringEvaluation evaluation = new ClusteringEvaluation();
 
   /**
    * Expects every mention up to the last day's. Those from the first day on count as "the day"; for
    * a base alone, both are 0.
    */
-  public DayEvaluation(Corpus corpus, int firstDay, int lastDay) {
+  public DayEvaluation(SyntheticCorpus corpus, int firstDay, int lastDay) {
     if (firstDay < 0 || firstDay > lastDay || lastDay > corpus.recipe().days()) {
       throw new BadInputException(
           "days %d to %d were asked for; the corpus has 0, the base, to %d"
@@ -47,7 +47,7 @@ public final class DayEvaluation {
    * @throws BadInputException if the mention is repeated, or is not one of those expected
    */
   public void add(String mention, String predictedEntity) {
-    Truth truth = corpus.truth(mention);
+    GroundTruth truth = corpus.truth(mention);
     if (truth.day() > lastDay) {
       throw new BadInputException(
           "mention \"%s\" is of day %d; expected none after day %d"
@@ -63,12 +63,12 @@ public final class DayEvaluation {
     }
   }
 
-  private int slices(Truth truth) {
+  private int slices(GroundTruth truth) {
     boolean fresh = truth.day() >= Math.max(1, firstDay);
     boolean named = touched.contains(truth.entity());
-    return CorpusSlice.bitsOf(truth, fresh)
-        | (named && !fresh ? CorpusSlice.TOUCHED.bit() : 0)
-        | (named && Corpus.isRevised(truth.entity()) ? CorpusSlice.REVISED.bit() : 0);
+    return EvaluationSlice.bitsOf(truth, fresh)
+        | (named && !fresh ? EvaluationSlice.TOUCHED.bit() : 0)
+        | (named && SyntheticCorpus.isRevised(truth.entity()) ? EvaluationSlice.REVISED.bit() : 0);
   }
 
   /**
@@ -76,7 +76,7 @@ public final class DayEvaluation {
    *
    * @throws BadInputException if a mention is missing
    */
-  public synchronized Map<CorpusSlice, Scores> scores() {
+  public synchronized Map<EvaluationSlice, QualityScores> scores() {
     long missing = expected - seen.cardinality();
     if (missing > 0) {
       throw new BadInputException(

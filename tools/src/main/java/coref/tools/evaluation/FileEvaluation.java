@@ -16,7 +16,7 @@ public final class FileEvaluation {
   private FileEvaluation() {}
 
   /** The scores of what {@link #read} gives. */
-  public static Scores score(Path truthFile, Path predictedFile, boolean subset) {
+  public static QualityScores score(Path truthFile, Path predictedFile, boolean subset) {
     return read(truthFile, predictedFile, subset).scores();
   }
 
@@ -24,9 +24,9 @@ public final class FileEvaluation {
    * @param subset whether to leave out the mentions that the prediction lacks, or to refuse it
    * @throws BadInputException if an id is repeated, or is in only one of the files
    */
-  public static Evaluation read(Path truthFile, Path predictedFile, boolean subset) {
-    Sorted truth = Sorted.read(new AssignmentFile(truthFile));
-    Sorted predicted = Sorted.read(new AssignmentFile(predictedFile));
+  public static ClusteringEvaluation read(Path truthFile, Path predictedFile, boolean subset) {
+    SortedAssignments truth = SortedAssignments.read(new AssignmentFile(truthFile));
+    SortedAssignments predicted = SortedAssignments.read(new AssignmentFile(predictedFile));
     long[] trueEntities = predicted.mentions; // Each slot is reused once its mention is matched.
     int matched = 0;
     for (int i = 0; i < truth.mentions.length; i++) {
@@ -45,12 +45,12 @@ public final class FileEvaluation {
           "is missing from " + truthFile + "; check that the two files belong together";
       throw predicted.file.refuse(predicted.mentions[matched], 1, complaint);
     }
-    return new Evaluation(trueEntities, predicted.entities);
+    return new ClusteringEvaluation(trueEntities, predicted.entities);
   }
 
   /** A file's lines as hashes, in the order of the mention's. */
-  private record Sorted(AssignmentFile file, long[] mentions, long[] entities) {
-    static Sorted read(AssignmentFile file) {
+  private record SortedAssignments(AssignmentFile file, long[] mentions, long[] entities) {
+    static SortedAssignments read(AssignmentFile file) {
       LongArrayList mentions = new LongArrayList();
       LongArrayList entities = new LongArrayList();
       file.forEach(
@@ -70,7 +70,7 @@ public final class FileEvaluation {
           throw file.refuse(sorted[i], 2, REPEATED);
         }
       }
-      return new Sorted(file, sorted, entities.elements());
+      return new SortedAssignments(file, sorted, entities.elements());
     }
   }
 }

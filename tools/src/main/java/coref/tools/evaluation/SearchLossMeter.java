@@ -23,22 +23,22 @@ public final class SearchLossMeter {
    * @param others the predicted entity's other mentions, or some of them if it is very large
    * @param size of the predicted entity
    */
-  public record Piece(List<Mention> own, List<Mention> others, long size) {}
+  public record Fragment(List<Mention> own, List<Mention> others, long size) {}
 
   /** A join that the search missed, and the mentions' worth of recall that this cost. */
-  public record Miss(
+  public record MissedMerge(
       List<Mention> one, List<Mention> other, long gain, LongSet sharedKeys, double lost) {}
 
   /** In the order in which joins are tried. */
-  private enum Cause {
+  private enum LossCause {
     SHARED_KEY,
     NO_SHARED_KEY,
     FALSE_MERGE
   }
 
   private final Model model;
-  private final Consumer<Miss> listener;
-  private final double[] lost = new double[Cause.values().length];
+  private final Consumer<MissedMerge> listener;
+  private final double[] lost = new double[LossCause.values().length];
   private long entities;
   private long mentions;
   private double precision;
@@ -48,26 +48,26 @@ public final class SearchLossMeter {
     this(model, miss -> {});
   }
 
-  public SearchLossMeter(Model model, Consumer<Miss> listener) {
+  public SearchLossMeter(Model model, Consumer<MissedMerge> listener) {
     this.model = model;
     this.listener = listener;
   }
 
   /** Adds one true entity. */
-  public synchronized void add(List<Piece> pieces) {
+  public synchronized void add(List<Fragment> pieces) {
     int size = pieces.stream().mapToInt(piece -> piece.own.size()).sum();
     entities += Integer.signum(size);
     mentions += size;
-    for (Piece piece : pieces) {
+    for (Fragment piece : pieces) {
       double square = (double) piece.own.size() * piece.own.size();
       precision += square / (double) piece.size;
       recall += square / size;
     }
     if (pieces.size() > 1) {
-      List<Group> groups = new ArrayList<>();
-      pieces.forEach(piece -> groups.add(new Group(piece)));
+      List<MergedFragments> groups = new ArrayList<>();
+      pieces.forEach(piece -> groups.add(new MergedFragments(piece)));
       groups.sort(Comparator.comparingInt(group -> -group.mentions.size()));
-      for (Cause cause : Cause.values()) {
+      for (LossCause cause : LossCause.values()) {
         for (int before = Integer.MAX_VALUE; groups.size() < before; ) {
           before = groups.size();
           joinWhatGains(groups, cause, size);
@@ -76,22 +76,23 @@ public final class SearchLossMeter {
     }
   }
 
-  private void joinWhatGains(List<Group> groups, Cause cause, int size) {
+  private void joinWhatGains(List<MergedFragments> groups, LossCause cause, int size) {
     for (int i = 0; i < groups.size(); i++) {
       for (int j = groups.size() - 1; j > i; j--) {
-        Group one = groups.get(i);
-        Group other = groups.get(j);
-        if (cause == Cause.SHARED_KEY && Collections.disjoint(one.keys, other.keys)) {
+        MergedFragments one = groups.get(i);
+        MergedFragments other = groups.get(j);
+        if (cause == LossCause.SHARED_KEY && Collections.disjoint(one.keys, other.keys)) {
           continue;
         }
-        long gain = cause == Cause.FALSE_MERGE ? one.own.gain(other.own) : one.bestGain(other);
+        long gain = cause == LossCause.FALSE_MERGE ? one.own.gain(other.own) : one.bestGain(other);
         if (gain > 0) {
           double won = 2.0 * one.mentions.size() * other.mentions.size() / size;
           lost[cause.ordinal()] += won;
-          if (cause != Cause.FALSE_MERGE) {
+          if (cause != LossCause.FALSE_MERGE) {
             LongSet shared = new LongOpenHashSet(other.keys);
             shared.retainAll(one.keys);
-            listener.accept(new Miss(List.copyOf(one.mentions), other.mentions, gain, shared, won));
+            listener.accept(
+                new MissedMerge(List.copyOf(one.mentions), other.mentions, gain, shared, won));
           }
           one.join(groups.remove(j));
         }
@@ -106,20 +107,20 @@ public final class SearchLossMeter {
         mentions,
         precision / all,
         recall / all,
-        lost[Cause.SHARED_KEY.ordinal()] / all,
-        lost[Cause.NO_SHARED_KEY.ordinal()] / all,
-        lost[Cause.FALSE_MERGE.ordinal()] / all,
+        lost[LossCause.SHARED_KEY.ordinal()] / all,
+        lost[LossCause.NO_SHARED_KEY.ordinal()] / all,
+        lost[LossCause.FALSE_MERGE.ordinal()] / all,
         ((double) mentions - recall - lost[0] - lost[1] - lost[2]) / all);
   }
 
   /** Pieces that have been joined, and the predicted entity that would hold them. */
-  private final class Group {
+  private final class MergedFragments {
     final List<Mention> mentions;
     final LongSet keys = new LongOpenHashSet();
     final Summary own = model.empty();
     Summary whole = model.empty();
 
-    Group(Piece piece) {
+    MergedFragments(Fragment piece) {
       mentions = new ArrayList<>(piece.own);
       for (Mention mention : piece.own) {
         Summary summary = model.summarize(mention);
@@ -131,15 +132,15 @@ public final class SearchLossMeter {
     }
 
     /** Of merging the two predicted entities, or of moving either piece to the other. */
-    long bestGain(Group other) {
+    long bestGain(MergedFragments other) {
       return Math.max(whole.gain(other.whole), Math.max(gainAt(other), other.gainAt(this)));
     }
 
-    private long gainAt(Group other) {
+    private long gainAt(MergedFragments other) {
       return other.whole.gain(own) - whole.hold(own);
     }
 
-    void join(Group other) {
+    void join(MergedFragments other) {
       long best = bestGain(other);
       if (best == other.gainAt(this)) {
         whole.add(other.own);

@@ -1,6 +1,6 @@
 package coref.tools.evaluation;
 
-import coref.tools.evaluation.Scores.Measure;
+import coref.tools.evaluation.QualityScores.PrecisionRecall;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +13,11 @@ import java.util.stream.IntStream;
 public record SliceSums(
     long mentions, long entities, long pairs, long rightPairs, double rightShares) {
 
-  /** The sums of each {@link CorpusSlice}, in their order. */
-  public record Both(List<SliceSums> precision, List<SliceSums> recall) {
-    Both plus(Both other) {
-      return new Both(plus(precision, other.precision), plus(recall, other.recall));
+  /** The sums of each {@link EvaluationSlice}, in their order. */
+  public record PrecisionAndRecallSums(List<SliceSums> precision, List<SliceSums> recall) {
+    PrecisionAndRecallSums plus(PrecisionAndRecallSums other) {
+      return new PrecisionAndRecallSums(
+          plus(precision, other.precision), plus(recall, other.recall));
     }
 
     private static List<SliceSums> plus(List<SliceSums> some, List<SliceSums> others) {
@@ -26,15 +27,16 @@ public record SliceSums(
     }
 
     /** The overall scores, and those of each other slice that has mentions. */
-    Map<CorpusSlice, Scores> scores() {
-      Map<CorpusSlice, Scores> scores = new EnumMap<>(CorpusSlice.class);
-      for (CorpusSlice slice : CorpusSlice.values()) {
+    Map<EvaluationSlice, QualityScores> scores() {
+      Map<EvaluationSlice, QualityScores> scores = new EnumMap<>(EvaluationSlice.class);
+      for (EvaluationSlice slice : EvaluationSlice.values()) {
         SliceSums p = precision.get(slice.ordinal());
         SliceSums r = recall.get(slice.ordinal());
-        if (r.mentions > 0 || slice == CorpusSlice.OVERALL) {
-          Measure pairwise = new Measure(p.pairwise(), r.pairwise());
-          Measure bCubed = new Measure(p.bCubed(), r.bCubed());
-          scores.put(slice, new Scores(r.mentions, r.entities, p.entities, pairwise, bCubed));
+        if (r.mentions > 0 || slice == EvaluationSlice.OVERALL) {
+          PrecisionRecall pairwise = new PrecisionRecall(p.pairwise(), r.pairwise());
+          PrecisionRecall bCubed = new PrecisionRecall(p.bCubed(), r.bCubed());
+          scores.put(
+              slice, new QualityScores(r.mentions, r.entities, p.entities, pairwise, bCubed));
         }
       }
       return scores;

@@ -1,7 +1,7 @@
 package coref.tools.evaluation;
 
 import coref.model.codec.Hashes;
-import coref.tools.corpus.Corpus;
+import coref.tools.corpus.SyntheticCorpus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class TruthSample {
   private TruthSample() {}
 
   /** About so many mentions of the first {@code among} of a corpus. Uses every core. */
-  public static List<List<String>> of(Corpus corpus, long among, long wanted) {
+  public static List<List<String>> of(SyntheticCorpus corpus, long among, long wanted) {
     TruthSample sample = new TruthSample();
     long oneIn = Math.max(1, among / wanted);
     LongStream.rangeClosed(0, among / MENTIONS_A_TASK)

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import coref.model.mentions.BadInputException;
-import coref.server.client.Parallel;
-import coref.server.gateway.http.Listener;
+import coref.server.client.ParallelTasks;
+import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.evaluation.SearchLoss;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -24,20 +24,24 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BenchTest {
   private static final String TOKEN = "a-token-for-the-benchmark-s-own-test";
-  private static final Recipe RECIPE = Recipe.of(Profile.SKEWED, 1, 3000).withDays(2, 90);
+  private static final CorpusSpec RECIPE =
+      CorpusSpec.of(CorpusProfile.SKEWED, 1, 3000).withDays(2, 90);
 
   @TempDir Path folder;
 
   @Test
   void timesTheDaysChecksTheAnswersAndGoesOnWhereTheLastRunEnded() throws Exception {
-    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
     try (LocalService running =
         new LocalService(
             folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
-      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+      ServiceUnderTest service =
+          new ServiceUnderTest(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
 
-      Result first =
-          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 200, 1, 50, 2, true, false));
+      BenchResult first =
+          run(
+              service,
+              new MainJobBenchmark.Settings(RECIPE, CorpusPart.WHOLE, 200, 1, 50, 2, true, false));
       assertThat(first.failures()).isEmpty();
       assertThat(first.passed())
           .anyMatch(finding -> finding.contains("each of 3,360 mentions once"));
@@ -48,8 +52,10 @@ class BenchTest {
       assertThat(first.paced().freshness().count()).isEqualTo(20);
       assertThat(first.paced().queries()).containsKeys("search", "hottest_name", "largest_entity");
 
-      Result second =
-          run(service, new MainJob.Plan(RECIPE, CorpusPart.WHOLE, 0, 0, 0, 1, true, true));
+      BenchResult second =
+          run(
+              service,
+              new MainJobBenchmark.Settings(RECIPE, CorpusPart.WHOLE, 0, 0, 0, 1, true, true));
       assertThat(second.base()).isNull();
       assertThat(second.quality()).allMatch(row -> row.scratchF1() > 0.5);
       // So small a corpus is drawn whole, but for its giant.
@@ -58,13 +64,17 @@ class BenchTest {
       assertThat(loss.recall()).isCloseTo(second.quality().get(0).recall(), within(0.02));
       assertThat(loss.precision()).isCloseTo(second.quality().get(0).precision(), within(0.02));
       StringWriter text = new StringWriter();
-      new ResultText(new PrintWriter(text)).print(second);
-      assertThat(text.toString()).contains("day 5", "day 6", "WriteSegments", "changed their id");
+      new BenchResultPrinter(new PrintWriter(text)).print(second);
+      assertThat(text.toString())
+          .contains("day 5", "day 6", "WriteSegmentsStage", "changed their id");
 
-      Recipe other = Recipe.of(Profile.SKEWED, 2, 3000);
+      CorpusSpec other = CorpusSpec.of(CorpusProfile.SKEWED, 2, 3000);
       assertThatThrownBy(
               () ->
-                  run(service, new MainJob.Plan(other, CorpusPart.WHOLE, 0, 0, 0, 1, true, false)))
+                  run(
+                      service,
+                      new MainJobBenchmark.Settings(
+                          other, CorpusPart.WHOLE, 0, 0, 0, 1, true, false)))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("another corpus");
     }
@@ -72,22 +82,24 @@ class BenchTest {
 
   @Test
   void twoClientsShareTheBaseAndEachDay() throws Exception {
-    Listener listener = new Listener("127.0.0.1", 0, null, null);
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
     try (LocalService running =
             new LocalService(
                 folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
-        Parallel clients = new Parallel(2)) {
-      Service service = new Service(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
-      Recipe oneDay = RECIPE.withDays(1, 90);
+        ParallelTasks clients = new ParallelTasks(2)) {
+      ServiceUnderTest service =
+          new ServiceUnderTest(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+      CorpusSpec oneDay = RECIPE.withDays(1, 90);
       // Both have seen the empty service before either sends, as if started together.
-      List<MainJob> jobs = new ArrayList<>();
+      List<MainJobBenchmark> jobs = new ArrayList<>();
       for (int part = 0; part < 2; part++) {
         jobs.add(
             job(
                 service,
-                new MainJob.Plan(oneDay, new CorpusPart(part, 2), 0, 0, 0, 1, false, false)));
+                new MainJobBenchmark.Settings(
+                    oneDay, new CorpusPart(part, 2), 0, 0, 0, 1, false, false)));
       }
-      for (MainJob job : jobs) {
+      for (MainJobBenchmark job : jobs) {
         clients.start(() -> assertThat(job.run().failures()).isEmpty());
       }
       clients.awaitAll();
@@ -96,11 +108,14 @@ class BenchTest {
     }
   }
 
-  private Result run(Service service, MainJob.Plan plan) throws Exception {
+  private BenchResult run(ServiceUnderTest service, MainJobBenchmark.Settings plan)
+      throws Exception {
     return job(service, plan).run();
   }
 
-  private MainJob job(Service service, MainJob.Plan plan) throws Exception {
-    return new MainJob(service, plan, Files.createTempDirectory(folder, "run"), line -> {});
+  private MainJobBenchmark job(ServiceUnderTest service, MainJobBenchmark.Settings plan)
+      throws Exception {
+    return new MainJobBenchmark(
+        service, plan, Files.createTempDirectory(folder, "run"), line -> {});
   }
 }

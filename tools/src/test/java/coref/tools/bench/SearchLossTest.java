@@ -3,14 +3,14 @@ package coref.tools.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import coref.inference.batch.Resolver;
-import coref.inference.context.Settings;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
 import coref.model.mentions.Mention;
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
-import coref.tools.evaluation.FileLoss;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
+import coref.tools.evaluation.FileSearchLoss;
 import coref.tools.evaluation.SearchLoss;
 import coref.tools.evaluation.SearchLossMeter;
 import coref.tools.evaluation.TruthSample;
@@ -23,10 +23,10 @@ import org.junit.jupiter.api.Test;
 class SearchLossTest {
   @Test
   void blamesTheSearchForAnAssignmentThatNobodySearched() {
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 3, 2000));
+    SyntheticCorpus corpus = new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 3, 2000));
     List<Mention> mentions = new ArrayList<>();
     corpus.forEach(0, CorpusPart.WHOLE, planted -> mentions.add(planted.mention()));
-    try (Resolver resolver = new Resolver(1, 1, Settings.STANDARD, null)) {
+    try (InMemoryResolver resolver = new InMemoryResolver(1, 1, InferenceSettings.STANDARD, null)) {
       resolver.resolve((part, parts, consumer) -> mentions.forEach(consumer));
       List<Consumer<BiConsumer<String, String>>> assignments =
           List.of(
@@ -36,7 +36,7 @@ class SearchLossTest {
           assignments.stream()
               .map(
                   assignment ->
-                      FileLoss.measure(
+                      FileSearchLoss.measure(
                           new SearchLossMeter(resolver.model()),
                           TruthSample.of(corpus, 2000, 2000),
                           assignment,

@@ -3,8 +3,8 @@ package coref.tools.corpus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.mentions.MentionFiles;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +20,8 @@ class CorpusFolderTest {
 
   @Test
   void thePartsJoinedAreTheWholeOnAnyNumberOfThreads() throws IOException {
-    Corpus corpus = new Corpus(Recipe.of(Profile.SKEWED, 7, 9001).withDays(2, 271));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.SKEWED, 7, 9001).withDays(2, 271));
     Path whole = write(corpus, CorpusPart.WHOLE, 4, "whole");
     List<Path> parts = new ArrayList<>();
     for (int i = 0; i < 7; i++) {
@@ -36,10 +37,11 @@ class CorpusFolderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 39, 161, 3000})
   void theTruthHasEachMentionOfEachFileOnce(int mentions) throws IOException {
-    Corpus corpus = new Corpus(Recipe.of(Profile.ORDINARY, 7, mentions));
+    SyntheticCorpus corpus =
+        new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 7, mentions));
     Path out = write(corpus, CorpusPart.WHOLE, 2, "corpus");
     List<String> expected = new ArrayList<>();
-    for (int day = 0; day <= Recipe.DEFAULT_DAYS; day++) {
+    for (int day = 0; day <= CorpusSpec.DEFAULT_DAYS; day++) {
       long read =
           MentionFiles.read(
               CorpusFolder.file(out, day),
@@ -54,14 +56,15 @@ class CorpusFolderTest {
 
   @Test
   void aCorpusWithFewerDaysLeavesNoneOfTheOneItReplaces() throws IOException {
-    Recipe recipe = Recipe.of(Profile.ORDINARY, 7, 100);
-    write(new Corpus(recipe), CorpusPart.WHOLE, 1, "corpus");
-    Path out = write(new Corpus(recipe.withDays(1, 3)), CorpusPart.WHOLE, 1, "corpus");
+    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.ORDINARY, 7, 100);
+    write(new SyntheticCorpus(recipe), CorpusPart.WHOLE, 1, "corpus");
+    Path out = write(new SyntheticCorpus(recipe.withDays(1, 3)), CorpusPart.WHOLE, 1, "corpus");
     assertThat(out.toFile().list((dir, name) -> name.startsWith("day")))
         .containsExactly("day1.ndjson");
   }
 
-  private Path write(Corpus corpus, CorpusPart part, int threads, String name) throws IOException {
+  private Path write(SyntheticCorpus corpus, CorpusPart part, int threads, String name)
+      throws IOException {
     new CorpusFolder(corpus, part, threads).write(folder.resolve(name), mentions -> {});
     return folder.resolve(name);
   }

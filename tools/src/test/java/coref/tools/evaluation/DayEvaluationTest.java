@@ -3,15 +3,16 @@ package coref.tools.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.tools.corpus.Corpus;
 import coref.tools.corpus.CorpusPart;
-import coref.tools.corpus.spec.Profile;
-import coref.tools.corpus.spec.Recipe;
+import coref.tools.corpus.SyntheticCorpus;
+import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DayEvaluationTest {
-  private final Corpus corpus = new Corpus(Recipe.of(Profile.SKEWED, 3, 20_000));
+  private final SyntheticCorpus corpus =
+      new SyntheticCorpus(CorpusSpec.of(CorpusProfile.SKEWED, 3, 20_000));
   private final DayEvaluation evaluation = new DayEvaluation(corpus, 1, 1);
 
   @Test
@@ -22,20 +23,20 @@ class DayEvaluationTest {
           CorpusPart.WHOLE,
           planted -> {
             boolean apart =
-                Corpus.isRevised(planted.entity())
+                SyntheticCorpus.isRevised(planted.entity())
                     && !planted.mention().attrs().containsKey("phone");
             evaluation.add(planted.mention().id(), planted.entity() + (apart ? "b" : "a"));
           });
     }
-    Map<CorpusSlice, Scores> scores = evaluation.scores();
-    assertThat(scores).containsOnlyKeys(CorpusSlice.values());
-    assertThat(scores.get(CorpusSlice.OVERALL).mentions()).isEqualTo(20_600);
-    assertThat(scores.get(CorpusSlice.OVERALL).bCubed().f1()).isGreaterThan(0.99);
-    assertThat(scores.get(CorpusSlice.DAY).mentions()).isEqualTo(600);
-    assertThat(scores.get(CorpusSlice.TOUCHED).mentions()).isBetween(2000L, 10_000L);
-    assertThat(scores.get(CorpusSlice.REVISED).mentions()).isEqualTo(7 * 6);
-    assertThat(scores.get(CorpusSlice.REVISED).bCubed().f1()).isLessThan(0.8);
-    assertThat(scores.get(CorpusSlice.GIANT).trueEntities()).isEqualTo(1);
+    Map<EvaluationSlice, QualityScores> scores = evaluation.scores();
+    assertThat(scores).containsOnlyKeys(EvaluationSlice.values());
+    assertThat(scores.get(EvaluationSlice.OVERALL).mentions()).isEqualTo(20_600);
+    assertThat(scores.get(EvaluationSlice.OVERALL).bCubed().f1()).isGreaterThan(0.99);
+    assertThat(scores.get(EvaluationSlice.DAY).mentions()).isEqualTo(600);
+    assertThat(scores.get(EvaluationSlice.TOUCHED).mentions()).isBetween(2000L, 10_000L);
+    assertThat(scores.get(EvaluationSlice.REVISED).mentions()).isEqualTo(7 * 6);
+    assertThat(scores.get(EvaluationSlice.REVISED).bCubed().f1()).isLessThan(0.8);
+    assertThat(scores.get(EvaluationSlice.GIANT).trueEntities()).isEqualTo(1);
   }
 
   @Test

@@ -2,18 +2,18 @@ package coref.cluster.bookkeeper.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.bookkeeper.LedgerCensus;
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
-import coref.cluster.placement.Destinations;
-import coref.cluster.placement.Placements;
-import coref.cluster.process.Child;
-import coref.cluster.process.Jvm;
-import coref.cluster.zookeeper.Membership;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.placement.PlacementCache;
+import coref.cluster.placement.PreferredBookies;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.JvmOptions;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -22,7 +22,10 @@ import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The bookie's process: it stores entries, and looks after the {@link Copies} of its ledgers. */
+/**
+ * The bookie's process: it stores entries, and looks after the {@link ReplicaMaintainer} of its
+ * ledgers.
+ */
 public final class BookieMain {
   private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
   private static final String CLUSTER_ID = "/coref/id";
@@ -30,16 +33,20 @@ public final class BookieMain {
 
   private BookieMain() {}
 
-  public static Child child() {
-    return Child.everywhere(
-        "bookie", BookieMain.class, 160, "-XX:MaxDirectMemorySize=256m", Jvm.QUICK_COMPILER_ONLY);
+  public static ChildSpec child() {
+    return ChildSpec.everywhere(
+        "bookie",
+        BookieMain.class,
+        160,
+        "-XX:MaxDirectMemorySize=256m",
+        JvmOptions.QUICK_COMPILER_ONLY);
   }
 
   public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    Ledgers ledgers = connect(node);
+    LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
-    new LedgerCensus(ledgers).setRefilling(node.address(), true);
+    new LedgerInventory(ledgers).setRefilling(node.address(), true);
     LocalBookie bookie;
     try {
       bookie = LocalBookie.start(node, ledgers);
@@ -48,10 +55,10 @@ public final class BookieMain {
       throw e;
     }
     LOG.info("The bookie is up");
-    CuratorFramework curator = ZooKeepers.connect(node);
-    Membership membership = new Membership(curator);
-    ledgers.prefer(new Destinations(new Placements(curator), membership));
-    Thread keeper = new Thread(new Copies(node, ledgers, bookie, membership));
+    CuratorFramework curator = ZooKeeperClients.connect(node);
+    MembershipCache membership = new MembershipCache(curator);
+    ledgers.prefer(new PreferredBookies(new PlacementCache(curator), membership));
+    Thread keeper = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
     keeper.setDaemon(true);
     keeper.start();
     BookieServer server = bookie.server();
@@ -62,10 +69,10 @@ public final class BookieMain {
   }
 
   /** A bookie exits if it cannot register, so its requests wait for ZooKeeper however long. */
-  private static Ledgers connect(NodeConfig node) {
+  private static LedgerClient connect(NodeConfig node) {
     while (true) {
       try {
-        return Ledgers.connect(node, RenewingZooKeeper.FOR_EVER);
+        return LedgerClient.connect(node, RenewingZooKeeper.FOR_EVER);
       } catch (IOException e) {
         LOG.info("Waiting for ZooKeeper");
       }
@@ -73,9 +80,9 @@ public final class BookieMain {
   }
 
   /** A bookie deletes each ledger that ZooKeeper does not list: under another cluster's, all. */
-  private static void checkCluster(NodeConfig node, Ledgers ledgers) throws Exception {
+  private static void checkCluster(NodeConfig node, LedgerClient ledgers) throws Exception {
     byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
-    Ledgers.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
+    LedgerClient.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
     String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
     Path file = Bookies.folder(node).resolve("cluster-id");
     if (!DurableFiles.readChecked(file).orElse(id).equals(id)) {
@@ -87,8 +94,8 @@ public final class BookieMain {
   }
 
   /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
-  private static void startAfreshIfSafe(NodeConfig node, Ledgers ledgers) throws IOException {
-    if (new LedgerCensus(ledgers).on(node.address()) == 0) {
+  private static void startAfreshIfSafe(NodeConfig node, LedgerClient ledgers) throws IOException {
+    if (new LedgerInventory(ledgers).on(node.address()) == 0) {
       LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
       DurableFiles.deleteTree(Bookies.folder(node));
     }

@@ -2,17 +2,17 @@ package coref.cluster.bookkeeper.bookie;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.bookkeeper.Ledgers;
+import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.BookieStorage;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
-import coref.cluster.patches.bookkeeper.PromptRegistration;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.apache.bookkeeper.util.DiskChecker;
 
 /**
  * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
- * that check, and an empty one is welcome, since {@link Copies} refills both.
+ * that check, and an empty one is welcome, since {@link ReplicaMaintainer} refills both.
  */
 public record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
@@ -51,7 +51,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     return ids;
   }
 
-  static LocalBookie start(NodeConfig node, Ledgers ledgers) throws IOException {
+  static LocalBookie start(NodeConfig node, LedgerClient ledgers) throws IOException {
     for (String name : List.of("journal", "ledgers")) {
       DurableFiles.sync(
           Files.createDirectories(Bookies.folder(node).resolve(name).resolve("current")));
@@ -61,7 +61,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     DurableFiles.sync(Bookies.folder(node));
     DurableFiles.sync(Bookies.folder(node).getParent());
     ServerConfiguration settings = settings(node);
-    return ZooKeepers.call(
+    return ZooKeeperClients.call(
         () -> {
           var allocator = BookieResources.createAllocator(settings);
           DiskChecker disk = BookieResources.createDiskChecker(settings);
@@ -72,7 +72,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
               new FolderLedgerManager(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
           storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
-          var registration = new PromptRegistration(settings, ledgers.zooKeeper());
+          var registration = new TakeoverRegistrationManager(settings, ledgers.zooKeeper());
           var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator);
           BookieServer server =
               new BookieServer(
@@ -87,12 +87,12 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
 
   private static ServerConfiguration settings(NodeConfig node) throws IOException {
     ServerConfiguration settings = new ServerConfiguration();
-    settings.setMetadataServiceUri(Ledgers.METADATA_URI);
+    settings.setMetadataServiceUri(LedgerClient.METADATA_URI);
 
     settings.setAdvertisedAddress(node.address().host()).setAllowLoopback(true);
     // Any name makes it bind the advertised address; without one it binds every interface.
     settings.setListeningInterface("default");
-    settings.setBookiePort(node.address().port(Port.BOOKIE));
+    settings.setBookiePort(node.address().port(NodePort.BOOKIE));
     settings.setBookieAuthProviderFactoryClass(SASLBookieAuthProviderFactory.class.getName());
     settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
     settings.setNumHighPriorityWorkerThreads(1);

@@ -1,8 +1,8 @@
 package coref.cluster.bookkeeper.naming;
 
-import coref.cluster.config.Address;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Port;
+import coref.cluster.config.NodePort;
 import java.nio.file.Path;
 import org.apache.bookkeeper.net.BookieId;
 
@@ -10,8 +10,8 @@ import org.apache.bookkeeper.net.BookieId;
 public final class Bookies {
   private Bookies() {}
 
-  public static BookieId id(Address node) {
-    return BookieId.parse(node.hostAndPort(Port.BOOKIE));
+  public static BookieId id(NodeAddress node) {
+    return BookieId.parse(node.hostAndPort(NodePort.BOOKIE));
   }
 
   public static Path folder(NodeConfig node) {

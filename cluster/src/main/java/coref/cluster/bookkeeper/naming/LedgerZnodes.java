@@ -2,7 +2,7 @@ package coref.cluster.bookkeeper.naming;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +39,7 @@ public final class LedgerZnodes {
     sync(zooKeeper);
     return list(
         zooKeeper,
-        ZooKeepers.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
+        ZooKeeperClients.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
             .filter(name -> name.startsWith(FOLDER))
             .map(name -> Integer.valueOf(name.substring(FOLDER.length())))
             .toList());
@@ -55,7 +55,7 @@ public final class LedgerZnodes {
     awaitQuorum(zooKeeper);
     List<Op> reads = folders.stream().map(folder -> Op.getChildren(pathOf(folder))).toList();
     List<Long> ids = new ArrayList<>();
-    for (OpResult result : ZooKeepers.readAll(zooKeeper, reads, FOLDERS_AT_ONCE)) {
+    for (OpResult result : ZooKeeperClients.readAll(zooKeeper, reads, FOLDERS_AT_ONCE)) {
       if (result instanceof OpResult.GetChildrenResult folder) {
         folder.getChildren().forEach(name -> ids.add(Long.parseLong(name)));
       }
@@ -67,7 +67,7 @@ public final class LedgerZnodes {
   public static List<LedgerMetadata> describe(ZooKeeper zooKeeper, List<Long> ids)
       throws IOException {
     List<Op> reads = ids.stream().map(id -> Op.getData(znodeOf(id))).toList();
-    List<OpResult> results = ZooKeepers.readAll(zooKeeper, reads, LEDGERS_AT_ONCE);
+    List<OpResult> results = ZooKeeperClients.readAll(zooKeeper, reads, LEDGERS_AT_ONCE);
     LedgerMetadataSerDe format = new LedgerMetadataSerDe();
     List<LedgerMetadata> found = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
@@ -85,7 +85,7 @@ public final class LedgerZnodes {
    * to learn that it is deposed answers that alone. A transaction has to be logged by a quorum.
    */
   private static void awaitQuorum(ZooKeeper zooKeeper) throws IOException {
-    ZooKeepers.call(() -> zooKeeper.multi(List.of(Op.check(ROOT, -1))));
+    ZooKeeperClients.call(() -> zooKeeper.multi(List.of(Op.check(ROOT, -1))));
   }
 
   /** Brings this session's voter up to date with its leader. */
@@ -93,7 +93,7 @@ public final class LedgerZnodes {
     CompletableFuture<Code> synced = new CompletableFuture<>();
     zooKeeper.sync(ROOT, (code, path, context) -> synced.complete(Code.get(code)), null);
     synced.completeOnTimeout(Code.OPERATIONTIMEOUT, SYNC_TIMEOUT_SECONDS, SECONDS);
-    Code outcome = ZooKeepers.call(synced::get);
+    Code outcome = ZooKeeperClients.call(synced::get);
     if (outcome != Code.OK) {
       throw new IOException("ZooKeeper: " + outcome, KeeperException.create(outcome));
     }

@@ -32,7 +32,7 @@ public final class BlobBookie extends BookieImpl {
   private static final int SYNCS_AT_ONCE = 4;
 
   private final BlobFiles blobs;
-  private final RebuildRoom rebuildRoom;
+  private final ReReplicationThrottle rebuildRoom;
   private final AtomicBoolean sentRebuiltCopies = new AtomicBoolean();
   private final Executor syncs = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
 
@@ -58,7 +58,7 @@ public final class BlobBookie extends BookieImpl {
         allocator,
         BookieServiceInfo.NO_INFO);
     blobs = storage.blobs();
-    rebuildRoom = new RebuildRoom(blobs::room, System::nanoTime);
+    rebuildRoom = new ReReplicationThrottle(blobs::room, System::nanoTime);
     storage.registerLedgerDeletionListener(begun::remove);
   }
 

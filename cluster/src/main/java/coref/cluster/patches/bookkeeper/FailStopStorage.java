@@ -46,7 +46,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
         ledgers,
         ledgerDirs,
         indexDirs,
-        new GuardedLog(logs),
+        new FailStopEntryLogger(logs),
         stats,
         writeCacheBytes,
         readCacheBytes,
@@ -71,10 +71,10 @@ abstract class FailStopStorage extends DbLedgerStorage {
    * Every checkpoint flushes the entry log, also those that the storage begins by itself when its
    * cache is full. So that is where other files are synced. {@code BookieStorageTest} checks it.
    */
-  private final class GuardedLog implements EntryLogger {
+  private final class FailStopEntryLogger implements EntryLogger {
     private final EntryLogger logs;
 
-    GuardedLog(EntryLogger logs) {
+    FailStopEntryLogger(EntryLogger logs) {
       this.logs = logs;
     }
 

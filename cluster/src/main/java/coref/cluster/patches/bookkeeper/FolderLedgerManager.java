@@ -1,7 +1,7 @@
 package coref.cluster.patches.bookkeeper;
 
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -74,7 +74,7 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
       @Override
       public boolean hasNext() throws IOException {
         if (left == null) {
-          left = LedgerZnodes.listBeside(zk, ZooKeepers.call(ofInterest));
+          left = LedgerZnodes.listBeside(zk, ZooKeeperClients.call(ofInterest));
         }
         return !left.isEmpty();
       }

@@ -2,7 +2,7 @@ package coref.cluster.patches.bookkeeper;
 
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.time.Duration;
 import org.apache.bookkeeper.stats.NullStatsLogger;
@@ -33,7 +33,7 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
   private volatile boolean closed;
 
   /** A repeated request waits in the client for its session, so it loads no voter. */
-  private record Retries(Duration patience) implements RetryPolicy {
+  private record RetryUntilTimeout(Duration patience) implements RetryPolicy {
     @Override
     public boolean allowRetry(int attempts, long elapsedMillis) {
       return elapsedMillis < patience.toMillis();
@@ -47,17 +47,18 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
 
   /** A request that loses its connection is repeated for as long as the patience lasts. */
   public RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
-    this(node, patience, new ZooKeeperWatcherBase(ZooKeepers.shortSessionMillis(node), false));
+    this(
+        node, patience, new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
   }
 
   private RenewingZooKeeper(NodeConfig node, Duration patience, ZooKeeperWatcherBase watchers)
       throws IOException {
     super(
-        ZooKeepers.servingVoter(node),
-        ZooKeepers.shortSessionMillis(node),
+        ZooKeeperClients.servingVoter(node),
+        ZooKeeperClients.shortSessionMillis(node),
         watchers,
-        new Retries(FOR_EVER),
-        new Retries(patience),
+        new RetryUntilTimeout(FOR_EVER),
+        new RetryUntilTimeout(patience),
         NullStatsLogger.INSTANCE,
         /* retryExecThreadCount= */ 1,
         /* rate= */ 0,
@@ -103,7 +104,8 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
         LOG.warn("The session with ZooKeeper has expired. Opening another");
       }
       session =
-          ZooKeepers.session(node, ZooKeepers.shortSessionMillis(node), watchers, voter -> true);
+          ZooKeeperClients.session(
+              node, ZooKeeperClients.shortSessionMillis(node), watchers, voter -> true);
     }
     return session;
   }

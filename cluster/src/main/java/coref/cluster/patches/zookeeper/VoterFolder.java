@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.Ensemble;
-import coref.cluster.zookeeper.ZooKeepers;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -49,7 +49,7 @@ public final class VoterFolder {
   public VoterFolder(NodeConfig node, long id) throws IOException {
     this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
     this.id = id;
-    this.maxSessionMillis = ZooKeepers.sessionMillis(node);
+    this.maxSessionMillis = ZooKeeperClients.sessionMillis(node);
     try (Stream<Path> all = Files.list(dir.getParent())) {
       for (Path other : all.filter(folder -> !folder.equals(dir)).toList()) {
         DurableFiles.deleteTree(other);
@@ -58,7 +58,7 @@ public final class VoterFolder {
   }
 
   /** ZooKeeper's settings, with the voters that it saved itself unless newer ones are known. */
-  public QuorumPeerConfig configure(Ensemble known) throws IOException {
+  public QuorumPeerConfig configure(VoterEnsemble known) throws IOException {
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
     long saved = savedVersion(file);

@@ -3,9 +3,9 @@ package coref.cluster.patches.bookkeeper;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import coref.cluster.config.Address;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.Secret;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +22,11 @@ final class RenewingZooKeeperTest {
   void connectingGivesUpOnAFirstVoterThatNeverAnswersHoweverLongRequestsWait(@TempDir Path dir)
       throws Exception {
     Path secret = dir.resolve("secret");
-    Secret.readOrCreate(secret);
-    List<Address> dead =
-        Stream.of("127.0.0.1:200", "127.0.0.1:230", "127.0.0.1:260").map(Address::parse).toList();
+    ClusterSecret.readOrCreate(secret);
+    List<NodeAddress> dead =
+        Stream.of("127.0.0.1:200", "127.0.0.1:230", "127.0.0.1:260")
+            .map(NodeAddress::parse)
+            .toList();
     NodeConfig node =
         new NodeConfig(
             "a", dir.toString(), dead.get(0), dead, secret.toString(), 4, 1, 4096, 60, Map.of());

@@ -1,12 +1,12 @@
 package coref.cluster.patches.zookeeper;
 
-import static coref.cluster.zookeeper.VoterStatus.Agreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 
-import coref.cluster.config.Address;
-import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
-import coref.cluster.zookeeper.VoterStatus.History;
+import coref.cluster.zookeeper.VoterStatus.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /**
  * A model of ZooKeeper's protocol, Zab (Junqueira, Reed and Serafini, 2011), whose voters restart
  * with their own, old or empty disks, and a breadth-first search of all of its states. Whether a
- * voter joins a leader is not modelled: the {@link Rule} under test decides it.
+ * voter joins a leader is not modelled: the {@link JoinRule} under test decides it.
  *
  * <p>The model allows more than ZooKeeper does. Any voter may win an election, and may choose any
  * term above its own. There are no clocks: any voter may be slow, or go unheard, for any time, and
@@ -35,12 +35,12 @@ import java.util.stream.IntStream;
  */
 final class RecoveryModel {
   /** The decisions of a voter. */
-  interface Rule {
-    Optional<History> rollCall(Ensemble ensemble, long self, List<VoterStatus> heard);
+  interface JoinRule {
+    Optional<LogPosition> rollCall(VoterEnsemble ensemble, long self, List<VoterStatus> heard);
 
     /** Asked only of a voter that has not caught up since it started. */
     boolean mayJoin(
-        long self, VoterStatus leader, List<VoterStatus> heard, Optional<History> rollCall);
+        long self, VoterStatus leader, List<VoterStatus> heard, Optional<LogPosition> rollCall);
 
     /** Asked of a leader once it has counted a quorum's promises. */
     boolean mayBeginTerm(VoterStatus leader, List<VoterStatus> heard);
@@ -59,15 +59,15 @@ final class RecoveryModel {
   record Result(int states, List<String> counterexample) {}
 
   /** What a voter has made durable. {@code promised} is ZooKeeper's accepted epoch. */
-  private record Disk(int promised, int term, boolean hasWrite) {
-    static final Disk EMPTY = new Disk(0, 0, false);
+  private record DurableState(int promised, int term, boolean hasWrite) {
+    static final DurableState EMPTY = new DurableState(0, 0, false);
 
-    History history() {
-      return new History(term, hasWrite ? 1 : 0);
+    LogPosition history() {
+      return new LogPosition(term, hasWrite ? 1 : 0);
     }
   }
 
-  private enum Link {
+  private enum LinkState {
     NONE,
     CONNECTED,
     /** Connected, and has promised a term that it had not promised before. */
@@ -77,7 +77,7 @@ final class RecoveryModel {
     LEVEL
   }
 
-  private enum Phase {
+  private enum LeaderPhase {
     /** Waits for a quorum's promises. */
     DISCOVERY,
     /** Has counted them, and admits any follower unchecked, as ZooKeeper does. */
@@ -92,11 +92,12 @@ final class RecoveryModel {
   }
 
   /** One attempt to lead. {@code start} is the leader's history when it began. */
-  private record Leadership(int term, History start, Phase phase, boolean ended) {
+  private record Leadership(int term, LogPosition start, LeaderPhase phase, boolean ended) {
     /** One that ended before it changed any history. */
-    static final Leadership FAILED = new Leadership(0, History.EMPTY, Phase.DISCOVERY, true);
+    static final Leadership FAILED =
+        new Leadership(0, LogPosition.EMPTY, LeaderPhase.DISCOVERY, true);
 
-    boolean reached(Phase other) {
+    boolean reached(LeaderPhase other) {
       return phase.compareTo(other) >= 0;
     }
 
@@ -113,30 +114,30 @@ final class RecoveryModel {
    * @param counted a bit for each leadership that counts it towards the quorum of its phase
    */
   private record Voter(
-      Disk disk,
+      DurableState disk,
       boolean stale,
       boolean caughtUp,
-      Optional<History> rollCall,
-      Link link,
+      Optional<LogPosition> rollCall,
+      LinkState link,
       int follows,
       int led,
       int counted) {
-    Voter with(Disk next) {
+    Voter with(DurableState next) {
       return new Voter(next, stale, caughtUp, rollCall, link, follows, led, counted);
     }
 
-    Voter with(Optional<History> heard) {
+    Voter with(Optional<LogPosition> heard) {
       return new Voter(disk, stale, caughtUp, heard, link, follows, led, counted);
     }
 
-    Voter linked(Link next, int leadership) {
-      return next == Link.LEVEL
+    Voter linked(LinkState next, int leadership) {
+      return next == LinkState.LEVEL
           ? new Voter(disk, false, true, Optional.empty(), next, leadership, led, counted)
           : new Voter(disk, stale, caughtUp, rollCall, next, leadership, led, counted);
     }
 
     Voter unlinked() {
-      return linked(Link.NONE, -1);
+      return linked(LinkState.NONE, -1);
     }
 
     Voter withBits(int nextLed, int nextCounted) {
@@ -147,13 +148,13 @@ final class RecoveryModel {
   }
 
   /** What a voter says when it is asked. */
-  private record Answer(
-      History history, int promised, int leader, boolean caughtUp, boolean level) {}
+  private record StatusReply(
+      LogPosition history, int promised, int leader, boolean caughtUp, boolean level) {}
 
-  private record Question(int asker, Optional<History> rollCall, List<Answer> answers) {}
+  private record RuleInput(int asker, Optional<LogPosition> rollCall, List<StatusReply> answers) {}
 
   /** What the rule allows a restarted voter, whichever of the others it hears. */
-  private record Allowed(Set<History> rollCalls, Set<Integer> leaders) {}
+  private record Allowed(Set<LogPosition> rollCalls, Set<Integer> leaders) {}
 
   /** Numbers each distinct value, so that a state fits in two longs. */
   private static final class Numbering<T> {
@@ -166,33 +167,35 @@ final class RecoveryModel {
 
   private record Key(long first, long second) {}
 
-  private record Step(Step before, String action, int voter) {}
+  private record Transition(Transition before, String action, int voter) {}
 
-  private final Rule rule;
+  private final JoinRule rule;
   private final Bounds bounds;
-  private final Ensemble ensemble;
+  private final VoterEnsemble ensemble;
   private final Numbering<Voter> voterNumbers = new Numbering<>();
   private final Numbering<List<Leadership>> leadershipNumbers = new Numbering<>();
-  private final Map<Question, Allowed> decided = new HashMap<>();
+  private final Map<RuleInput, Allowed> decided = new HashMap<>();
 
-  RecoveryModel(Rule rule, Bounds bounds) {
+  RecoveryModel(JoinRule rule, Bounds bounds) {
     this.rule = rule;
     this.bounds = bounds;
     this.ensemble =
-        Ensemble.founders(
-            IntStream.range(0, bounds.voters).mapToObj(i -> new Address("h" + i, 100)).toList());
+        VoterEnsemble.founders(
+            IntStream.range(0, bounds.voters)
+                .mapToObj(i -> new NodeAddress("h" + i, 100))
+                .toList());
   }
 
   /** From a cluster in which all are level with voter 1, in term 1. */
   Result search() {
     // A state that was reached with fewer restarts leads to all that it would with more.
     Map<Key, Integer> fewestRestarts = new HashMap<>();
-    Deque<State> queue = new ArrayDeque<>(List.of(new State()));
-    for (State state; (state = queue.poll()) != null; ) {
+    Deque<ClusterState> queue = new ArrayDeque<>(List.of(new ClusterState()));
+    for (ClusterState state; (state = queue.poll()) != null; ) {
       if (state.isBroken()) {
         return new Result(fewestRestarts.size(), state.trace());
       }
-      State from = state;
+      ClusterState from = state;
       for (int voter = 0; voter < bounds.voters; voter++) {
         int actor = voter;
         state.act(
@@ -204,7 +207,7 @@ final class RecoveryModel {
               Key key = next.key();
               if (next.restarts < fewestRestarts.getOrDefault(key, Integer.MAX_VALUE)) {
                 fewestRestarts.put(key, next.restarts);
-                next.step = new Step(from.step, action, actor);
+                next.step = new Transition(from.step, action, actor);
                 queue.add(next);
               }
             });
@@ -213,7 +216,7 @@ final class RecoveryModel {
     return new Result(fewestRestarts.size(), List.of());
   }
 
-  private Allowed decide(Question question) {
+  private Allowed decide(RuleInput question) {
     List<VoterStatus> all = statuses(question.answers);
     long self = question.asker + 1L;
     Allowed allowed = new Allowed(new HashSet<>(), new HashSet<>());
@@ -232,9 +235,9 @@ final class RecoveryModel {
     return allowed;
   }
 
-  private List<VoterStatus> statuses(List<Answer> answers) {
+  private List<VoterStatus> statuses(List<StatusReply> answers) {
     List<VoterStatus> statuses = new ArrayList<>();
-    for (Answer it : answers) {
+    for (StatusReply it : answers) {
       statuses.add(
           new VoterStatus(
               statuses.size() + 1,
@@ -251,28 +254,36 @@ final class RecoveryModel {
     return statuses;
   }
 
-  private final class State {
+  private final class ClusterState {
     private final Voter[] voters;
     private final List<Leadership> leaderships;
     private int restarts;
-    private Step step;
+    private Transition step;
 
-    State() {
+    ClusterState() {
       Voter level =
-          new Voter(new Disk(1, 1, false), false, true, Optional.empty(), Link.LEVEL, 0, 0, 0);
+          new Voter(
+              new DurableState(1, 1, false),
+              false,
+              true,
+              Optional.empty(),
+              LinkState.LEVEL,
+              0,
+              0,
+              0);
       voters = Collections.nCopies(bounds.voters, level).toArray(Voter[]::new);
       voters[0] = level.withBits(1, 0);
-      leaderships = List.of(new Leadership(1, History.EMPTY, Phase.BROADCAST, false));
+      leaderships = List.of(new Leadership(1, LogPosition.EMPTY, LeaderPhase.BROADCAST, false));
     }
 
-    State(State other) {
+    ClusterState(ClusterState other) {
       voters = other.voters.clone();
       leaderships = new ArrayList<>(other.leaderships);
       restarts = other.restarts;
     }
 
     /** Gives each state that one action of this voter leads to. */
-    void act(int id, BiConsumer<String, State> next) {
+    void act(int id, BiConsumer<String, ClusterState> next) {
       for (int twin = 0; twin < id; twin++) {
         if (voters[twin].equals(voters[id])) {
           return;
@@ -281,40 +292,40 @@ final class RecoveryModel {
       if (restarts < bounds.restarts) {
         restart(id, next);
       }
-      if (voters[id].link == Link.NONE) {
+      if (voters[id].link == LinkState.NONE) {
         elect(id, next);
       } else {
-        next.accept("loses its leader, or its followers", new State(this).disconnect(id));
+        next.accept("loses its leader, or its followers", new ClusterState(this).disconnect(id));
         takePart(id, next);
       }
     }
 
-    private void restart(int id, BiConsumer<String, State> next) {
+    private void restart(int id, BiConsumer<String, ClusterState> next) {
       Voter voter = voters[id];
-      next.accept("restarts", new State(this).restart(id, voter.disk));
+      next.accept("restarts", new ClusterState(this).restart(id, voter.disk));
       if (voter.stale || count(other -> voters[other].stale) < bounds.staleAtOnce) {
-        for (Disk old : disksUpTo(voter.disk)) {
-          next.accept("restarts with " + old, new State(this).restart(id, old));
+        for (DurableState old : disksUpTo(voter.disk)) {
+          next.accept("restarts with " + old, new ClusterState(this).restart(id, old));
         }
       }
     }
 
     /** The empty disk, and each history that a leader has had, as far as this disk's. */
-    private List<Disk> disksUpTo(Disk now) {
-      List<Disk> disks = new ArrayList<>(List.of(Disk.EMPTY));
+    private List<DurableState> disksUpTo(DurableState now) {
+      List<DurableState> disks = new ArrayList<>(List.of(DurableState.EMPTY));
       for (Leadership it : leaderships) {
-        if (it.reached(Phase.SYNCHRONIZATION)) {
-          disks.add(new Disk(it.term, it.term, it.beganWithWrite()));
+        if (it.reached(LeaderPhase.SYNCHRONIZATION)) {
+          disks.add(new DurableState(it.term, it.term, it.beganWithWrite()));
         }
-        if (it.reached(Phase.PROPOSED)) {
-          disks.add(new Disk(it.term, it.term, true));
+        if (it.reached(LeaderPhase.PROPOSED)) {
+          disks.add(new DurableState(it.term, it.term, true));
         }
       }
       disks.removeIf(old -> old.equals(now) || !now.history().isAtLeast(old.history()));
       return disks;
     }
 
-    private State restart(int id, Disk disk) {
+    private ClusterState restart(int id, DurableState disk) {
       Voter old = disconnect(id).voters[id];
       boolean lost = !disk.equals(old.disk);
       voters[id] =
@@ -323,7 +334,7 @@ final class RecoveryModel {
               old.stale || lost,
               false,
               Optional.empty(),
-              Link.NONE,
+              LinkState.NONE,
               -1,
               old.led,
               old.counted);
@@ -332,18 +343,18 @@ final class RecoveryModel {
     }
 
     /** Followers that were level do not notice at once, and go on saying so. */
-    private State disconnect(int id) {
+    private ClusterState disconnect(int id) {
       int at = voters[id].follows;
       if (at >= 0 && leaderOf(at) == id) {
         Leadership it = leaderships.get(at);
         leaderships.set(
             at,
-            it.reached(Phase.SYNCHRONIZATION)
+            it.reached(LeaderPhase.SYNCHRONIZATION)
                 ? new Leadership(it.term, it.start, it.phase, true)
                 : Leadership.FAILED);
         uncount(at);
         for (int other = 0; other < voters.length; other++) {
-          if (voters[other].follows == at && voters[other].link != Link.LEVEL) {
+          if (voters[other].follows == at && voters[other].link != LinkState.LEVEL) {
             voters[other] = voters[other].unlinked();
           }
         }
@@ -359,23 +370,23 @@ final class RecoveryModel {
       return this;
     }
 
-    private void elect(int id, BiConsumer<String, State> next) {
+    private void elect(int id, BiConsumer<String, ClusterState> next) {
       Voter voter = voters[id];
       IntPredicate mayJoin = leader -> true;
       if (!voter.caughtUp) {
         Allowed allowed =
             decided.computeIfAbsent(
-                new Question(id, voter.rollCall, answers()), RecoveryModel.this::decide);
+                new RuleInput(id, voter.rollCall, answers()), RecoveryModel.this::decide);
         mayJoin = allowed.leaders::contains;
-        for (History newest : allowed.rollCalls) {
-          State after = new State(this);
+        for (LogPosition newest : allowed.rollCalls) {
+          ClusterState after = new ClusterState(this);
           after.voters[id] = voter.with(Optional.of(newest));
           next.accept("makes a roll call", after);
         }
       }
       if (leaderships.size() <= bounds.elections && mayJoin.test(id)) {
         for (int term = voter.disk.promised + 1; term <= bounds.elections + 1; term++) {
-          next.accept("leads term " + term, new State(this).lead(id, term));
+          next.accept("leads term " + term, new ClusterState(this).lead(id, term));
         }
       }
       for (int at = 0; at < leaderships.size(); at++) {
@@ -383,72 +394,74 @@ final class RecoveryModel {
         boolean refused =
             it.ended
                 || it.term < voter.disk.promised
-                || (it.phase == Phase.DISCOVERY && !it.start.isAtLeast(voter.disk.history()));
+                || (it.phase == LeaderPhase.DISCOVERY && !it.start.isAtLeast(voter.disk.history()));
         if (!refused && mayJoin.test(leaderOf(at))) {
-          next.accept("connects to term " + it.term, new State(this).connect(id, at));
+          next.accept("connects to term " + it.term, new ClusterState(this).connect(id, at));
         }
       }
     }
 
-    private List<Answer> answers() {
+    private List<StatusReply> answers() {
       return IntStream.range(0, voters.length).mapToObj(this::answer).toList();
     }
 
-    private Answer answer(int id) {
+    private StatusReply answer(int id) {
       Voter voter = voters[id];
-      int leader = voter.link == Link.NONE ? -1 : leaderOf(voter.follows);
-      boolean level = voter.link == Link.LEVEL;
-      boolean copied = level || voter.link == Link.SYNCED;
-      History history = voter.disk.history();
+      int leader = voter.link == LinkState.NONE ? -1 : leaderOf(voter.follows);
+      boolean level = voter.link == LinkState.LEVEL;
+      boolean copied = level || voter.link == LinkState.SYNCED;
+      LogPosition history = voter.disk.history();
       if (copied && !(level && leader == id)) {
         // It tells what it had when it chose its leader. No rule may rely on that of a follower.
-        history = leader == id ? leaderships.get(voter.follows).start : History.EMPTY;
+        history = leader == id ? leaderships.get(voter.follows).start : LogPosition.EMPTY;
       }
-      int promised = copied || voter.link == Link.PROMISED ? voter.disk.promised : 0;
-      return new Answer(history, promised, leader, voter.caughtUp, level);
+      int promised = copied || voter.link == LinkState.PROMISED ? voter.disk.promised : 0;
+      return new StatusReply(history, promised, leader, voter.caughtUp, level);
     }
 
-    private State lead(int id, int term) {
+    private ClusterState lead(int id, int term) {
       int at = leaderships.size();
-      leaderships.add(new Leadership(term, voters[id].disk.history(), Phase.DISCOVERY, false));
+      leaderships.add(
+          new Leadership(term, voters[id].disk.history(), LeaderPhase.DISCOVERY, false));
       voters[id] = voters[id].withBits(voters[id].led | 1 << at, voters[id].counted);
       return connect(id, at);
     }
 
     /** A voter that has promised this term before is admitted, but its promise is not counted. */
-    private State connect(int id, int at) {
+    private ClusterState connect(int id, int at) {
       Leadership it = leaderships.get(at);
-      Disk disk = voters[id].disk;
-      Link link = it.term > disk.promised ? Link.PROMISED : Link.CONNECTED;
-      voters[id] = voters[id].with(new Disk(it.term, disk.term, disk.hasWrite)).linked(link, at);
-      if (it.phase == Phase.DISCOVERY && link == Link.PROMISED) {
+      DurableState disk = voters[id].disk;
+      LinkState link = it.term > disk.promised ? LinkState.PROMISED : LinkState.CONNECTED;
+      voters[id] =
+          voters[id].with(new DurableState(it.term, disk.term, disk.hasWrite)).linked(link, at);
+      if (it.phase == LeaderPhase.DISCOVERY && link == LinkState.PROMISED) {
         countTowardsQuorum(id, at);
       }
       return this;
     }
 
-    private void takePart(int id, BiConsumer<String, State> next) {
+    private void takePart(int id, BiConsumer<String, ClusterState> next) {
       Voter voter = voters[id];
       int at = voter.follows;
       Leadership it = leaderships.get(at);
-      if (it.ended || it.phase == Phase.DISCOVERY) {
+      if (it.ended || it.phase == LeaderPhase.DISCOVERY) {
         return;
       }
-      if (it.phase == Phase.PROMISED) {
+      if (it.phase == LeaderPhase.PROMISED) {
         if (leaderOf(at) == id && mayBeginTerm(id)) {
-          State after = new State(this);
+          ClusterState after = new ClusterState(this);
           after.advance(at);
           next.accept("begins its term", after.copyLeader(id));
         }
-      } else if (voter.link == Link.CONNECTED || voter.link == Link.PROMISED) {
-        next.accept("takes its leader's history", new State(this).copyLeader(id));
-      } else if (it.reached(Phase.PROPOSED) && !voter.disk.hasWrite) {
-        next.accept("logs the write", new State(this).copyLeader(id));
-      } else if (it.phase == Phase.BROADCAST
+      } else if (voter.link == LinkState.CONNECTED || voter.link == LinkState.PROMISED) {
+        next.accept("takes its leader's history", new ClusterState(this).copyLeader(id));
+      } else if (it.reached(LeaderPhase.PROPOSED) && !voter.disk.hasWrite) {
+        next.accept("logs the write", new ClusterState(this).copyLeader(id));
+      } else if (it.phase == LeaderPhase.BROADCAST
           && leaderOf(at) == id
-          && leaderships.stream().noneMatch(any -> any.reached(Phase.PROPOSED))) {
-        State after = new State(this);
-        after.voters[id] = voter.with(new Disk(it.term, it.term, true));
+          && leaderships.stream().noneMatch(any -> any.reached(LeaderPhase.PROPOSED))) {
+        ClusterState after = new ClusterState(this);
+        after.voters[id] = voter.with(new DurableState(it.term, it.term, true));
         after.advance(at);
         next.accept("proposes the write", after.copyLeader(id));
       }
@@ -459,14 +472,14 @@ final class RecoveryModel {
       return rule.mayBeginTerm(all.get(leader), all);
     }
 
-    private State copyLeader(int id) {
+    private ClusterState copyLeader(int id) {
       int at = voters[id].follows;
       Leadership it = leaderships.get(at);
       voters[id] =
           voters[id]
-              .with(new Disk(it.term, it.term, voters[leaderOf(at)].disk.hasWrite))
-              .linked(it.reached(Phase.BROADCAST) ? Link.LEVEL : Link.SYNCED, at);
-      if (it.phase == Phase.SYNCHRONIZATION || it.phase == Phase.PROPOSED) {
+              .with(new DurableState(it.term, it.term, voters[leaderOf(at)].disk.hasWrite))
+              .linked(it.reached(LeaderPhase.BROADCAST) ? LinkState.LEVEL : LinkState.SYNCED, at);
+      if (it.phase == LeaderPhase.SYNCHRONIZATION || it.phase == LeaderPhase.PROPOSED) {
         countTowardsQuorum(id, at);
       }
       return this;
@@ -479,21 +492,21 @@ final class RecoveryModel {
       }
       advance(at);
       for (int other = 0; other < voters.length; other++) {
-        if (voters[other].follows == at && voters[other].link == Link.SYNCED) {
-          voters[other] = voters[other].linked(Link.LEVEL, at);
+        if (voters[other].follows == at && voters[other].link == LinkState.SYNCED) {
+          voters[other] = voters[other].linked(LinkState.LEVEL, at);
         }
       }
     }
 
     private void advance(int at) {
       Leadership it = leaderships.get(at);
-      Phase phase =
+      LeaderPhase phase =
           switch (it.phase) {
-            case DISCOVERY -> Phase.PROMISED;
-            case PROMISED -> Phase.SYNCHRONIZATION;
-            case SYNCHRONIZATION -> Phase.BROADCAST;
-            case BROADCAST -> Phase.PROPOSED;
-            case PROPOSED, COMMITTED -> Phase.COMMITTED;
+            case DISCOVERY -> LeaderPhase.PROMISED;
+            case PROMISED -> LeaderPhase.SYNCHRONIZATION;
+            case SYNCHRONIZATION -> LeaderPhase.BROADCAST;
+            case BROADCAST -> LeaderPhase.PROPOSED;
+            case PROPOSED, COMMITTED -> LeaderPhase.COMMITTED;
           };
       leaderships.set(at, new Leadership(it.term, it.start, phase, false));
       uncount(at);
@@ -513,10 +526,10 @@ final class RecoveryModel {
     /** Two leaders have served one term, or one has served without the write of an earlier. */
     boolean isBroken() {
       List<Leadership> served =
-          leaderships.stream().filter(it -> it.reached(Phase.BROADCAST)).toList();
+          leaderships.stream().filter(it -> it.reached(LeaderPhase.BROADCAST)).toList();
       return served.stream().map(Leadership::term).distinct().count() < served.size()
           || served.stream()
-              .filter(it -> it.phase == Phase.COMMITTED || it.beganWithWrite())
+              .filter(it -> it.phase == LeaderPhase.COMMITTED || it.beganWithWrite())
               .anyMatch(
                   it -> served.stream().anyMatch(by -> by.term > it.term && !by.beganWithWrite()));
     }
@@ -539,7 +552,7 @@ final class RecoveryModel {
 
     /** The same for all states that differ only in the order of their voters. */
     Key key() {
-      long[] numbers = new long[Ensemble.VOTERS];
+      long[] numbers = new long[VoterEnsemble.VOTERS];
       for (int id = 0; id < voters.length; id++) {
         numbers[id] = voterNumbers.of(voters[id]);
       }
@@ -552,7 +565,7 @@ final class RecoveryModel {
 
     List<String> trace() {
       List<String> actions = new ArrayList<>();
-      for (Step at = step; at != null; at = at.before) {
+      for (Transition at = step; at != null; at = at.before) {
         actions.add(0, "voter " + (at.voter + 1) + " " + at.action);
       }
       return actions;

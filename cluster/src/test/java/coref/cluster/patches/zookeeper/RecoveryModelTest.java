@@ -4,9 +4,9 @@ import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.patches.zookeeper.RecoveryModel.Bounds;
-import coref.cluster.zookeeper.Ensemble;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
-import coref.cluster.zookeeper.VoterStatus.History;
+import coref.cluster.zookeeper.VoterStatus.LogPosition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -14,41 +14,43 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks {@link Witnesses} in every state of {@link RecoveryModel}, and that weaker rules fail
+ * Checks {@link RecoveryQuorum} in every state of {@link RecoveryModel}, and that weaker rules fail
  * there. For larger bounds, run {@link #main}.
  */
 class RecoveryModelTest {
-  /** The shipped code, called as {@link CautiousPeer} calls it. */
-  private static class Shipped implements RecoveryModel.Rule {
+  /** The shipped code, called as {@link RecoveringQuorumPeer} calls it. */
+  private static class ShippedRule implements RecoveryModel.JoinRule {
     @Override
-    public Optional<History> rollCall(Ensemble ensemble, long self, List<VoterStatus> heard) {
-      return Witnesses.of(ensemble, self, heard, Set.of()).rollCall();
+    public Optional<LogPosition> rollCall(
+        VoterEnsemble ensemble, long self, List<VoterStatus> heard) {
+      return RecoveryQuorum.of(ensemble, self, heard, Set.of()).rollCall();
     }
 
     @Override
     public boolean mayJoin(
-        long self, VoterStatus leader, List<VoterStatus> heard, Optional<History> rollCall) {
-      return Witnesses.of(leader.ensemble(), self, heard, Set.of()).vouchFor(leader, rollCall);
+        long self, VoterStatus leader, List<VoterStatus> heard, Optional<LogPosition> rollCall) {
+      return RecoveryQuorum.of(leader.ensemble(), self, heard, Set.of()).vouchFor(leader, rollCall);
     }
 
     @Override
     public boolean mayBeginTerm(VoterStatus leader, List<VoterStatus> heard) {
-      return Witnesses.of(leader.ensemble(), leader.id(), heard, Set.of()).keepPromisesTo(leader);
+      return RecoveryQuorum.of(leader.ensemble(), leader.id(), heard, Set.of())
+          .keepPromisesTo(leader);
     }
   }
 
   /** The earlier rule: a leader that is behind none of three witnesses will do. */
-  private static class ThreeWitnesses extends Shipped {
+  private static class ThreeRepliesRule extends ShippedRule {
     private final boolean givesUp;
 
     /** One that has given up on the absent also believes voters that have just restarted. */
-    ThreeWitnesses(boolean givesUp) {
+    ThreeRepliesRule(boolean givesUp) {
       this.givesUp = givesUp;
     }
 
     @Override
     public boolean mayJoin(
-        long self, VoterStatus leader, List<VoterStatus> heard, Optional<History> rollCall) {
+        long self, VoterStatus leader, List<VoterStatus> heard, Optional<LogPosition> rollCall) {
       List<VoterStatus> witnesses =
           heard.stream().filter(it -> it.id() != self && it.leader() == NOBODY).toList();
       long believed =
@@ -62,7 +64,7 @@ class RecoveryModelTest {
   }
 
   /** ZooKeeper's own way. */
-  private static class CountsPromisesOnce extends Shipped {
+  private static class CountsPromisesOnce extends ShippedRule {
     @Override
     public boolean mayBeginTerm(VoterStatus leader, List<VoterStatus> heard) {
       return true;
@@ -72,26 +74,26 @@ class RecoveryModelTest {
   private static final Bounds TWO_OLD_DISKS = new Bounds(5, 1, 2, 2);
   private static final Bounds ONE_OLD_DISK = new Bounds(5, 1, 1, 1);
 
-  private static List<String> counterexample(RecoveryModel.Rule rule, Bounds bounds) {
+  private static List<String> counterexample(RecoveryModel.JoinRule rule, Bounds bounds) {
     return new RecoveryModel(rule, bounds).search().counterexample();
   }
 
   @Test
   void fiveVotersLoseNoWriteToTwoOldOrEmptyDisks() {
-    assertThat(counterexample(new Shipped(), TWO_OLD_DISKS)).isEmpty();
+    assertThat(counterexample(new ShippedRule(), TWO_OLD_DISKS)).isEmpty();
   }
 
   @Test
   void threeVotersLoseNoWriteToOneButMayToTwo() {
-    assertThat(counterexample(new Shipped(), new Bounds(3, 2, 1, 1))).isEmpty();
-    assertThat(counterexample(new Shipped(), new Bounds(3, 1, 2, 2)))
+    assertThat(counterexample(new ShippedRule(), new Bounds(3, 2, 1, 1))).isEmpty();
+    assertThat(counterexample(new ShippedRule(), new Bounds(3, 1, 2, 2)))
         .anyMatch(step -> step.contains("roll call"));
   }
 
   /** Two of the write's three holders return with old disks, and the third is not heard. */
   @Test
   void givingUpOnAnAbsentVoterLosesAWrite() {
-    assertThat(counterexample(new ThreeWitnesses(true), TWO_OLD_DISKS))
+    assertThat(counterexample(new ThreeRepliesRule(true), TWO_OLD_DISKS))
         .filteredOn(step -> step.contains("restarts with"))
         .hasSize(2);
   }
@@ -99,7 +101,7 @@ class RecoveryModelTest {
   /** The old leader goes unheard, and still counts the acknowledgement that was forgotten. */
   @Test
   void threeRunningWitnessesWithoutALeaderAreNotEnough() {
-    assertThat(counterexample(new ThreeWitnesses(false), ONE_OLD_DISK)).isNotEmpty();
+    assertThat(counterexample(new ThreeRepliesRule(false), ONE_OLD_DISK)).isNotEmpty();
   }
 
   @Test
@@ -111,6 +113,6 @@ class RecoveryModelTest {
   public static void main(String[] args) {
     int[] numbers = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
     Bounds bounds = new Bounds(numbers[0], numbers[1], numbers[2], numbers[3]);
-    System.out.println(bounds + ": " + new RecoveryModel(new Shipped(), bounds).search());
+    System.out.println(bounds + ": " + new RecoveryModel(new ShippedRule(), bounds).search());
   }
 }

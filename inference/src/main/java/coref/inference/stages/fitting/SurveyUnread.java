@@ -1,41 +1,43 @@
 package coref.inference.stages.fitting;
 
-import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
-import coref.inference.schema.Channels;
-import coref.inference.schema.Lookup;
-import coref.inference.stages.admission.Source;
-import coref.model.Sample;
-import coref.model.SampleBySource;
-import coref.model.Sources;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.fitting.WordCounts;
-import coref.model.fitting.WordCounts.Counter;
+import coref.model.fitting.WordCounts.WordCounter;
 import coref.model.mentions.Mention;
 import java.util.List;
 
 /**
- * Adds the mentions that later passes will take to the {@link Survey} of the stored ones, so that a
- * bulk load's model is fitted to all of it. It counts the words of both in the same read.
+ * Adds the mentions that later passes will take to the {@link CollectTrainingSampleStage} of the
+ * stored ones, so that a bulk load's model is fitted to all of it. It counts the words of both in
+ * the same read.
  *
  * <p>A shard's sample has room only for a random share of each clan, and a share of the log may
  * hold whole clans. So the few mentions whose clans may be drawn go to the shards of their ids.
  *
- * @param sources as {@link Sources#writeTo} writes them
+ * @param sources as {@link SourceClassifier#writeTo} writes them
  * @param clanLimits by source, those of the stored mentions' samples
  */
-record SurveyUnread(Source unread, byte[] sources, long[] clanLimits) implements Stage {
+record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) implements Stage {
   /** Runs both stages, and returns the counts of the words. */
-  static WordCounts addTo(SampleBySource sample, Source unread, Workers workers) {
+  static WordCounts addTo(TrainingSampleBySource sample, MentionInput unread, Workers workers) {
     ByteWriter sources = new ByteWriter();
     sample.sources().writeTo(sources);
-    long[] limits = sample.samples().stream().mapToLong(Sample::clanLimit).toArray();
+    long[] limits = sample.samples().stream().mapToLong(TrainingSample::clanLimit).toArray();
     Stage read = new SurveyUnread(unread, sources.toBytes(), limits);
-    Stage collect = new SurveyClans(sources.toBytes()).then(new CountWords.SumWords());
+    Stage collect =
+        new SurveyClans(sources.toBytes()).then(new CountWordsStage.SumWordCountsStage());
     WordCounts words = new WordCounts();
     for (Stage stage : List.of(read, collect)) {
       // Each shard leaves its sample, and then its words.
@@ -49,9 +51,9 @@ record SurveyUnread(Source unread, byte[] sources, long[] clanLimits) implements
   }
 
   @Override
-  public void run(Shard shard, Mail mail, Tally tally) {
-    SampleBySource sample = emptySample(sources, shard);
-    Counter words = CountWords.ofStored(shard);
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    TrainingSampleBySource sample = emptySample(sources, shard);
+    WordCounter words = CountWordsStage.ofStored(shard);
     ByteWriter body = new ByteWriter();
     unread.read(
         shard.index(),
@@ -59,19 +61,19 @@ record SurveyUnread(Source unread, byte[] sources, long[] clanLimits) implements
         mention -> {
           if (!take(mention, sample, words)) {
             mention.writeTo(body.clear());
-            mail.post(Channels.MENTIONS, Lookup.keyOf(mention.id())).bytes(body);
+            mail.post(MessageChannels.MENTIONS, ShardLookup.keyOf(mention.id())).bytes(body);
           }
         });
     tally.note(sample.toBytes());
-    CountWords.send(words, mail, tally);
+    CountWordsStage.send(words, mail, tally);
   }
 
   /** Returns false if the mention is left to another shard's sample. */
-  private boolean take(Mention mention, SampleBySource sample, Counter words) {
+  private boolean take(Mention mention, TrainingSampleBySource sample, WordCounter words) {
     try {
       words.offer(mention);
       int source = sample.sources().of(mention);
-      if (Sample.isBelow(clanLimits[source], mention)) {
+      if (TrainingSample.isBelow(clanLimits[source], mention)) {
         return false;
       }
       sample.samples().get(source).offer(mention);
@@ -82,15 +84,16 @@ record SurveyUnread(Source unread, byte[] sources, long[] clanLimits) implements
     }
   }
 
-  private static SampleBySource emptySample(byte[] sources, Shard shard) {
-    return new SampleBySource(Sources.read(new ByteReader(sources)), shard.sharding().shards());
+  private static TrainingSampleBySource emptySample(byte[] sources, Shard shard) {
+    return new TrainingSampleBySource(
+        SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards());
   }
 
   private record SurveyClans(byte[] sources) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
-      SampleBySource sample = emptySample(sources, shard);
-      mail.each(Channels.MENTIONS, (key, in) -> sample.offer(in.bytes()));
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      TrainingSampleBySource sample = emptySample(sources, shard);
+      mail.each(MessageChannels.MENTIONS, (key, in) -> sample.offer(in.bytes()));
       tally.note(sample.toBytes());
     }
   }

@@ -1,15 +1,15 @@
 package coref.inference.stages.idle;
 
-import coref.inference.Distributor.Outcome;
-import coref.inference.context.Context;
-import coref.inference.context.Counts;
-import coref.inference.context.Models;
-import coref.inference.context.Settings;
-import coref.inference.dataflow.Pipeline;
+import coref.inference.EpochResolver.Result;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Resolution.Slice;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.rounds.Rounds;
 import coref.model.codec.Hashes;
 import java.util.List;
@@ -27,19 +27,19 @@ public final class IdleSearch {
 
   /**
    * Searches one slice of a settled resolution, which stays settled. As after {@link
-   * coref.inference.Distributor#advance}, a last stage may be left deferred.
+   * coref.inference.EpochResolver#advance}, a last stage may be left deferred.
    *
    * @param pass each number draws other random choices
    */
-  public static Outcome run(
-      Pipeline workers,
-      Models models,
-      Settings settings,
-      Resolution previous,
+  public static Result run(
+      FusingWorkers workers,
+      ModelStore models,
+      InferenceSettings settings,
+      ResolutionState previous,
       long pass,
       Slice slice) {
-    Context context =
-        new Context(
+    RoundContext context =
+        new RoundContext(
             previous.epoch() + 1,
             0,
             settings
@@ -48,13 +48,16 @@ public final class IdleSearch {
             models,
             previous.model().address(),
             previous.generation(),
-            Context.Mode.LISTING);
-    Stage scan = new ScanKeys(context, slice).then(new Resample(context, slice));
-    List<Tally> rounds = Rounds.once(workers, context, scan, new MatchHolders(context));
-    Tally totals = new Tally();
+            RoundContext.BlockingMode.LISTING);
+    Stage scan =
+        new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
+    List<Counters> rounds = Rounds.once(workers, context, scan, new ScoreBlocksStage(context));
+    Counters totals = new Counters();
     rounds.forEach(totals::add);
-    return new Outcome(
-        previous.afterMoves(totals.get(Counts.GAIN), totals.get(Counts.ENTITIES)), totals, rounds);
+    return new Result(
+        previous.afterMoves(totals.get(CounterNames.GAIN), totals.get(CounterNames.ENTITIES)),
+        totals,
+        rounds);
   }
 
   /** Ends the task of a slice that was abandoned, since new mentions are waiting for its core. */

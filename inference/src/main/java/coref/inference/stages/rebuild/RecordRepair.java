@@ -1,23 +1,23 @@
 package coref.inference.stages.rebuild;
 
-import coref.inference.dataflow.Mail;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Tally;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.Assignment;
-import coref.inference.schema.Ids;
-import coref.inference.schema.Lookup;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.Members;
-import coref.inference.schema.Quarantined;
-import coref.inference.schema.Resolution;
-import coref.inference.schema.Tables;
-import coref.inference.stages.admission.Admit;
-import coref.inference.stages.decisions.Decisions;
-import coref.inference.updates.Unsealing;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.updates.SubEntityExpander;
 import coref.model.codec.ByteReader;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
@@ -35,8 +35,9 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Makes a record that has lost segments fit for a {@link Rebuild}: each mention that is left has an
- * entity id, no entity mixes people and companies, and no decision names a missing mention.
+ * Makes a record that has lost segments fit for a {@link DerivedTableRebuild}: each mention that is
+ * left has an entity id, no entity mixes people and companies, and no decision names a missing
+ * mention.
  *
  * <p>On a damaged shard any row may be missing or out of date. An entity's row lists its members,
  * so assignments are taken from those rows where they survive. Failing that a mention keeps its
@@ -45,7 +46,8 @@ import java.util.TreeMap;
  *
  * @param damaged the shards that have lost segments of their record
  */
-public record RecordRepair(Resolution resolution, Set<Integer> damaged) implements Serializable {
+public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
+    implements Serializable {
   // The channels. These stages run by themselves, so the numbers are free.
   private static final int PAGES = 0;
   private static final int MEMBERS = 1;
@@ -55,21 +57,22 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   private static final int NOT_ALONE = 5;
 
   /** Returns a tally whose notes are the parts of a {@link LossList}. */
-  public Tally run(Workers workers) {
-    Tally lost = workers.run(new SendPages(this).then(new PromoteOlderBodies(this)));
-    lost.add(workers.run(new SendMembers(this)));
-    lost.add(workers.run(new RepairAssignments(this)));
-    lost.add(workers.run(new CheckEntities()));
-    lost.add(workers.run(new Evict(this)));
-    lost.add(Decisions.dropOrphans(workers));
+  public Counters run(Workers workers) {
+    Counters lost =
+        workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));
+    lost.add(workers.run(new SendMembersStage(this)));
+    lost.add(workers.run(new RepairAssignmentsStage(this)));
+    lost.add(workers.run(new CheckEntitiesStage()));
+    lost.add(workers.run(new EvictMentionsStage(this)));
+    lost.add(DecisionStages.dropOrphans(workers));
     return lost;
   }
 
-  private Tables tables() {
-    return Tables.of(resolution.generation());
+  private InferenceTables tables() {
+    return InferenceTables.of(resolution.generation());
   }
 
-  private void sendIfDamaged(long[] handles, long entity, Shard shard, Mail mail) {
+  private void sendIfDamaged(long[] handles, long entity, Shard shard, Exchange mail) {
     for (long handle : handles) {
       if (damaged.contains(shard.sharding().shardOf(handle))) {
         mail.post(MEMBERS, handle).fixed64(entity);
@@ -80,9 +83,12 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   /** The id has 47 random bits, since it cannot be checked against the ids that were lost. */
   private void assignNewEntity(long handle, Shard shard, LossList lost) {
     long entity = Sharding.beside(handle, Hashes.of(handle, resolution.epoch()));
-    shard.put(tables().assignments(), handle, new Assignment(entity, Ids.NONE).toRow());
+    shard.put(tables().assignments(), handle, new Assignment(entity, EntityIds.NONE).toRow());
     searchAgain(entity, shard);
-    lost.add("new-entity", Lookup.idOf(shard.get(Tables.MENTIONS, handle)), Ids.format(entity));
+    lost.add(
+        "new-entity",
+        ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)),
+        EntityIds.format(entity));
   }
 
   /**
@@ -90,17 +96,18 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
    * that have lost the mentions which held them together, since those may be sent again.
    */
   private static void searchAgain(long entity, Shard home) {
-    home.put(Tables.RESTLESS, entity, new byte[0]);
+    home.put(InferenceTables.RESTLESS, entity, new byte[0]);
   }
 
   /** Asks for the members of large entities, which are listed on pages of other shards. */
-  private record SendPages(RecordRepair repair) implements Stage {
+  private record RequestPagesStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       shard.scan(
           repair.tables().entities(),
           (entity, row) -> {
-            for (Members.Page page : Members.readFrom(new ByteReader(row)).pages()) {
+            for (EntityMembers.MemberPage page :
+                EntityMembers.readFrom(new ByteReader(row)).pages()) {
               mail.post(PAGES, page.id()).fixed64(entity);
             }
             return true;
@@ -109,21 +116,21 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   }
 
   /** A mention that is lost comes back as its best older revision or conflict, if one is left. */
-  private record PromoteOlderBodies(RecordRepair repair) implements Stage {
+  private record PromoteOlderBodiesStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       if (!repair.damaged.contains(shard.index())) {
         return;
       }
-      Lookup lookup = new Lookup(shard, repair.tables());
+      ShardLookup lookup = new ShardLookup(shard, repair.tables());
       Map<String, List<byte[]>> orphans = new TreeMap<>();
-      for (Table table : List.of(Tables.SUPERSEDED, Tables.CONFLICTS)) {
+      for (Table table : List.of(InferenceTables.SUPERSEDED, InferenceTables.CONFLICTS)) {
         LongArrayList keys = new LongArrayList();
         shard.scan(
             table,
             (key, body) -> {
-              String id = Lookup.idOf(body);
-              if (shard.get(Tables.MENTIONS, lookup.handleOf(id)) == null) {
+              String id = ShardLookup.idOf(body);
+              if (shard.get(InferenceTables.MENTIONS, lookup.handleOf(id)) == null) {
                 orphans.computeIfAbsent(id, absent -> new ArrayList<>()).add(body);
                 keys.add(key);
               }
@@ -134,7 +141,8 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       LossList lost = new LossList();
       orphans.forEach(
           (id, bodies) -> {
-            Admit.admitAll(Lookup.keyOf(id), bodies, shard, lookup, new Tally());
+            AdmitMentionsStage.admitAll(
+                ShardLookup.keyOf(id), bodies, shard, lookup, new Counters());
             lost.add("older-body", id, lookup.mention(lookup.handleOf(id)).revision());
           });
       lost.addTo(tally);
@@ -142,13 +150,13 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   }
 
   /** Tells the damaged shards the entity of each of their mentions. */
-  private record SendMembers(RecordRepair repair) implements Stage {
+  private record SendMembersStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       shard.scan(
           repair.tables().entities(),
           (entity, row) -> {
-            long[] handles = Members.readFrom(new ByteReader(row)).handles();
+            long[] handles = EntityMembers.readFrom(new ByteReader(row)).handles();
             repair.sendIfDamaged(handles, entity, shard, mail);
             return true;
           });
@@ -165,10 +173,10 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
   }
 
   /** Also tells each entity's home the types of its mentions, and how many it has lost. */
-  private record RepairAssignments(RecordRepair repair) implements Stage {
+  private record RepairAssignmentsStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
-      Lookup lookup = new Lookup(shard, repair.tables());
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, repair.tables());
       mail.each(
           MEMBERS,
           (handle, in) -> {
@@ -176,18 +184,20 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
             Assignment stored = lookup.assignment(handle);
             if (stored == null || stored.entity() != entity) {
               shard.put(
-                  repair.tables().assignments(), handle, new Assignment(entity, Ids.NONE).toRow());
+                  repair.tables().assignments(),
+                  handle,
+                  new Assignment(entity, EntityIds.NONE).toRow());
             }
           });
       boolean damaged = repair.damaged.contains(shard.index());
       if (damaged) {
-        shard.clear(Tables.RESTLESS); // A lost segment may have deleted these rows.
-        Unsealing.clear(shard); // The marked mentions may be lost.
+        shard.clear(InferenceTables.RESTLESS); // A lost segment may have deleted these rows.
+        SubEntityExpander.clear(shard); // The marked mentions may be lost.
       }
       LossList lost = new LossList();
       LongSet told = new LongOpenHashSet();
       shard.scan(
-          Tables.MENTIONS,
+          InferenceTables.MENTIONS,
           (handle, body) -> {
             Assignment assignment = lookup.assignment(handle);
             if (assignment == null) {
@@ -207,12 +217,12 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       }
     }
 
-    private void reportLost(Shard shard, Mail mail) {
+    private void reportLost(Shard shard, Exchange mail) {
       LongArrayList orphans = new LongArrayList();
       shard.scan(
           repair.tables().assignments(),
           (handle, row) -> {
-            if (shard.get(Tables.MENTIONS, handle) == null) {
+            if (shard.get(InferenceTables.MENTIONS, handle) == null) {
               mail.post(LOST, Assignment.fromRow(row).entity());
               orphans.add(handle);
             }
@@ -221,32 +231,36 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       orphans.forEach(handle -> shard.delete(repair.tables().assignments(), handle));
       orphans.clear();
       shard.scan(
-          Tables.QUARANTINE,
-          (handle, row) -> shard.get(Tables.MENTIONS, handle) != null || orphans.add(handle));
-      orphans.forEach(handle -> shard.delete(Tables.QUARANTINE, handle));
+          InferenceTables.QUARANTINE,
+          (handle, row) ->
+              shard.get(InferenceTables.MENTIONS, handle) != null || orphans.add(handle));
+      orphans.forEach(handle -> shard.delete(InferenceTables.QUARANTINE, handle));
     }
   }
 
   /** A shard that is not damaged sends one member for all that it has of an entity. */
-  private record Member(boolean person, boolean quarantined, boolean damaged, long handle) {}
+  private record MemberReport(boolean person, boolean quarantined, boolean damaged, long handle) {}
 
   /**
    * An out-of-date row may name a retired entity, be a revision of the other type, or bring a
    * mention together with one in quarantine, which has to be alone.
    */
-  private record CheckEntities() implements Stage {
+  private record CheckEntitiesStage() implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       mail.byKey(
           TYPES,
-          in -> new Member(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
+          in ->
+              new MemberReport(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
           (entity, members) -> {
-            if (shard.get(Tables.REDIRECTS, entity) != null) {
-              shard.delete(Tables.REDIRECTS, entity);
+            if (shard.get(InferenceTables.REDIRECTS, entity) != null) {
+              shard.delete(InferenceTables.REDIRECTS, entity);
               searchAgain(entity, shard);
             }
-            members.sort(Comparator.comparing(Member::damaged).thenComparingLong(Member::handle));
-            for (Member member : members) {
+            members.sort(
+                Comparator.comparing(MemberReport::damaged)
+                    .thenComparingLong(MemberReport::handle));
+            for (MemberReport member : members) {
               if (member.person != members.get(0).person) {
                 mail.post(EVICTIONS, member.handle);
               } else if (member.quarantined && members.size() > 1) {
@@ -257,23 +271,26 @@ public record RecordRepair(Resolution resolution, Set<Integer> damaged) implemen
       Long2LongMap counts = new Long2LongRBTreeMap();
       mail.each(LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
       LossList lost = new LossList();
-      counts.forEach((entity, mentions) -> lost.add("entity", Ids.format(entity), mentions));
+      counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
       lost.addTo(tally);
     }
   }
 
-  private record Evict(RecordRepair repair) implements Stage {
+  private record EvictMentionsStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Mail mail, Tally tally) {
+    public void run(Shard shard, Exchange mail, Counters tally) {
       LossList lost = new LossList();
       mail.each(EVICTIONS, (handle, in) -> repair.assignNewEntity(handle, shard, lost));
       lost.addTo(tally);
       mail.each(
           NOT_ALONE,
           (handle, in) -> {
-            String error = Quarantined.fromRow(shard.get(Tables.QUARANTINE, handle)).error();
+            String error =
+                QuarantineEntry.fromRow(shard.get(InferenceTables.QUARANTINE, handle)).error();
             shard.put(
-                Tables.QUARANTINE, handle, new Quarantined(Quarantined.NOT_ALONE, error).toRow());
+                InferenceTables.QUARANTINE,
+                handle,
+                new QuarantineEntry(QuarantineEntry.NOT_ALONE, error).toRow());
           });
     }
   }

@@ -1,41 +1,45 @@
 package coref.inference.stages.rounds;
 
-import coref.inference.context.Context;
-import coref.inference.context.Counts;
-import coref.inference.context.Settings;
-import coref.inference.dataflow.Pipeline;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Tally;
-import coref.inference.schema.Resolution.Slice;
-import coref.inference.stages.attach.Gather;
-import coref.inference.stages.attach.Route;
-import coref.inference.stages.decisions.Regroup;
-import coref.inference.superentities.Place;
-import coref.inference.superentities.Scatter;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.attach.InitialClusteringStage;
+import coref.inference.stages.attach.RouteMentionsStage;
+import coref.inference.stages.decisions.RegroupConstrainedStage;
+import coref.inference.superentities.FormSuperEntitiesStage;
+import coref.inference.superentities.RandomPlacementStage;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The search of one epoch: attaching, a first sampling, then rounds until they stop paying. */
 public final class Rounds {
-  private final Pipeline workers;
-  private final List<Tally> rounds = new ArrayList<>();
-  private Context context;
+  private final FusingWorkers workers;
+  private final List<Counters> rounds = new ArrayList<>();
+  private RoundContext context;
 
-  private Rounds(Pipeline workers, Context context) {
+  private Rounds(FusingWorkers workers, RoundContext context) {
     this.workers = workers;
     this.context = context;
   }
 
   /** Returns the tally of the first sampling, and of each round after it. */
-  public static List<Tally> search(
-      Pipeline workers, Context context, Stage revisions, Slice review, StoppingRule rule) {
+  public static List<Counters> search(
+      FusingWorkers workers,
+      RoundContext context,
+      Stage revisions,
+      Slice review,
+      StoppingRule rule) {
     Rounds search = new Rounds(workers, context);
-    search.rounds.add(new Tally());
+    search.rounds.add(new Counters());
     if (context.attaching()) {
       search.attach(revisions);
     }
-    search.run(new Gather(search.context, review));
-    if (context.settings().placement() == Settings.Placement.EDGES) {
+    search.run(new InitialClusteringStage(search.context, review));
+    if (context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES) {
       search.followEdges(rule);
     } else {
       search.scatter();
@@ -44,26 +48,27 @@ public final class Rounds {
   }
 
   /**
-   * Samples what {@link coref.inference.stages.decisions.Lift} has sent, and lets the entities that
-   * come of it look around once.
+   * Samples what {@link coref.inference.stages.decisions.ExtractConstrainedStage} has sent, and
+   * lets the entities that come of it look around once.
    */
-  public static List<Tally> regroup(Pipeline workers, Context context) {
+  public static List<Counters> regroup(FusingWorkers workers, RoundContext context) {
     Rounds search = new Rounds(workers, context);
-    search.rounds.add(new Tally());
-    search.run(new Regroup(context));
+    search.rounds.add(new Counters());
+    search.run(new RegroupConstrainedStage(context));
     search.followEdges(StoppingRule.ONE_ROUND);
     return search.rounds;
   }
 
   /**
-   * One round on the {@link coref.inference.blocking.Pair}s that two stages find. The first may
-   * sample entities too.
+   * One round on the {@link coref.inference.blocking.CandidatePairs}s that two stages find. The
+   * first may sample entities too.
    */
-  public static List<Tally> once(Pipeline workers, Context context, Stage first, Stage second) {
+  public static List<Counters> once(
+      FusingWorkers workers, RoundContext context, Stage first, Stage second) {
     Rounds search = new Rounds(workers, context);
-    search.rounds.add(new Tally());
+    search.rounds.add(new Counters());
     search.run(first);
-    search.run(new Probe(context, true).then(second));
+    search.run(new BlockingStage(context, true).then(second));
     if (search.round()) {
       search.end();
     }
@@ -72,12 +77,12 @@ public final class Rounds {
 
   /** Scores the new mentions against old entities, and sends each to its owner. */
   private void attach(Stage revisions) {
-    if (run(new Probe(context, true)).get(Counts.PAIRS) > 0) {
-      run(new Offer(context));
-      run(new Score(context));
+    if (run(new BlockingStage(context, true)).get(CounterNames.PAIRS) > 0) {
+      run(new SelectCandidatesStage(context));
+      run(new ScoreCandidatesStage(context));
     }
-    run(new Route(context).then(revisions));
-    context = context.with(Context.Mode.LISTING);
+    run(new RouteMentionsStage(context).then(revisions));
+    context = context.with(RoundContext.BlockingMode.LISTING);
   }
 
   private void followEdges(StoppingRule rule) {
@@ -86,11 +91,11 @@ public final class Rounds {
         end();
         return;
       }
-      Tally probed = run(new Probe(context, true));
-      boolean paired = probed.get(Counts.PAIRS) > 0;
+      Counters probed = run(new BlockingStage(context, true));
+      boolean paired = probed.get(CounterNames.PAIRS) > 0;
       if (!paired || context.round() == context.settings().rounds()) {
-        if (paired || current().get(Counts.PAGES_MOVED) > 0) {
-          run(new Finish(context, paired));
+        if (paired || current().get(CounterNames.PAGES_MOVED) > 0) {
+          run(new ApplyEntityUpdatesStage(context, paired));
         }
         return;
       }
@@ -103,45 +108,45 @@ public final class Rounds {
   /** Scores the pairs, and samples along those that pay. Returns whether there were any. */
   private boolean round() {
     beginRound();
-    run(new Offer(context));
-    if (run(new Score(context)).get(Counts.EDGES) == 0) {
+    run(new SelectCandidatesStage(context));
+    if (run(new ScoreCandidatesStage(context)).get(CounterNames.EDGES) == 0) {
       return false;
     }
-    run(new Place(context));
-    run(new Own(context));
+    run(new FormSuperEntitiesStage(context));
+    run(new SampleSuperEntitiesStage(context));
     return true;
   }
 
   /** Applies the last outcomes. The probes that they would lead to are kept for the next epoch. */
   private void end() {
-    if (current().get(Counts.PAGES_MOVED) > 0) {
-      run(new Probe(context, false));
-      workers.defer(new Finish(context, false));
+    if (current().get(CounterNames.PAGES_MOVED) > 0) {
+      run(new BlockingStage(context, false));
+      workers.defer(new ApplyEntityUpdatesStage(context, false));
     } else {
-      workers.defer(new Probe(context, false));
+      workers.defer(new BlockingStage(context, false));
     }
   }
 
   private void scatter() {
     while (context.round() < context.settings().rounds()) {
       beginRound();
-      run(new Scatter(context));
-      run(new Own(context));
+      run(new RandomPlacementStage(context));
+      run(new SampleSuperEntitiesStage(context));
     }
-    run(new Finish(context, false));
-    run(new Finish(context, false));
+    run(new ApplyEntityUpdatesStage(context, false));
+    run(new ApplyEntityUpdatesStage(context, false));
   }
 
   private void beginRound() {
     context = context.nextRound();
-    rounds.add(new Tally());
+    rounds.add(new Counters());
   }
 
-  private Tally current() {
+  private Counters current() {
     return rounds.get(rounds.size() - 1);
   }
 
-  private Tally run(Stage stage) {
+  private Counters run(Stage stage) {
     return workers.run(stage, current());
   }
 }

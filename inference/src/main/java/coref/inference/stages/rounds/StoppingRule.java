@@ -1,7 +1,7 @@
 package coref.inference.stages.rounds;
 
-import coref.inference.context.Counts;
-import coref.inference.dataflow.Tally;
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
 import java.util.List;
 
 /**
@@ -26,11 +26,11 @@ public record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
   }
 
   /** Given the tally of the first sampling, and of each round since. */
-  boolean goesOn(List<Tally> rounds) {
-    Tally last = rounds.get(rounds.size() - 1);
-    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(Counts.GAIN))).sum();
+  boolean goesOn(List<Counters> rounds) {
+    Counters last = rounds.get(rounds.size() - 1);
+    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(CounterNames.GAIN))).sum();
     return rounds.size() <= minRounds
-        || last.get(Counts.LARGE_WAITING) > maxWaiting
-        || last.get(Counts.GAIN) > gainShare * gained;
+        || last.get(CounterNames.LARGE_WAITING) > maxWaiting
+        || last.get(CounterNames.GAIN) > gainShare * gained;
   }
 }

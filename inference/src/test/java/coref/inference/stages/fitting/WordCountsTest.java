@@ -2,12 +2,12 @@ package coref.inference.stages.fitting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.People;
-import coref.inference.dataflow.LocalWorkers;
-import coref.inference.stages.admission.Admit;
-import coref.inference.stages.admission.Read;
+import coref.inference.TestPopulation;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.ReadMentionsStage;
 import coref.model.Model;
-import coref.model.Sample;
+import coref.model.TrainingSample;
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 final class WordCountsTest {
-  private final SplittableRandom random = new SplittableRandom(People.seed());
+  private final SplittableRandom random = new SplittableRandom(TestPopulation.seed());
   private final List<Mention> corpus = new ArrayList<>();
 
   @Test
@@ -25,7 +25,7 @@ final class WordCountsTest {
     for (int i = 0; i < 40_000; i++) {
       corpus.add(person(word() + " Family" + random.nextInt(600)));
     }
-    Sample sample = new Sample(1);
+    TrainingSample sample = new TrainingSample(1);
     corpus.subList(0, 200).forEach(sample::offer);
     sample.extrapolate(200);
     for (int i = 0; i < 200; i++) {
@@ -33,17 +33,17 @@ final class WordCountsTest {
       corpus.add(person("Ann Giant"));
     }
     corpus.add(person("Ann Unique"));
-    Model sampled = Fitting.fit(sample);
+    Model sampled = ModelFitter.fit(sample);
     assertThat(weight(sampled, "Unique")).isEqualTo(weight(sampled, "Shared"));
 
     List<String> versions = new ArrayList<>();
     for (int shards : new int[] {1, 7}) {
-      try (LocalWorkers workers = new LocalWorkers(shards, 2)) {
-        workers.run(new Read(People.source(corpus), Integer.MAX_VALUE, null));
-        workers.run(new Admit(0));
-        sample.setWords(CountWords.runOn(workers));
+      try (InMemoryWorkers workers = new InMemoryWorkers(shards, 2)) {
+        workers.run(new ReadMentionsStage(TestPopulation.source(corpus), Integer.MAX_VALUE, null));
+        workers.run(new AdmitMentionsStage(0));
+        sample.setWords(CountWordsStage.runOn(workers));
       }
-      Model counted = Fitting.fit(sample);
+      Model counted = ModelFitter.fit(sample);
       assertThat(weight(counted, "Unique"))
           .isGreaterThan(weight(counted, "Shared") + 2 * FixedPoint.NAT)
           .isEqualTo(weight(counted, "Giant"));

@@ -1,15 +1,15 @@
 package coref.inference.stages.idle;
 
-import static coref.inference.People.MODEL;
-import static coref.inference.People.source;
+import static coref.inference.TestPopulation.MODEL;
+import static coref.inference.TestPopulation.source;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.Audit;
-import coref.inference.People;
-import coref.inference.batch.Resolver;
-import coref.inference.context.Settings;
-import coref.inference.sampler.Tactics;
+import coref.inference.InvariantChecker;
+import coref.inference.TestPopulation;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.sampler.SamplerSettings;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
 import java.util.List;
@@ -18,45 +18,55 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class IdleSearchTest {
-  private static final List<Mention> MENTIONS = new People(5).mentions("m", 3000, 700);
+  private static final List<Mention> MENTIONS = new TestPopulation(5).mentions("m", 3000, 700);
   private static final Map<String, Mention> BY_ID =
       MENTIONS.stream().collect(toMap(Mention::id, mention -> mention));
 
   @Test
   void passesFindWhatRoundsWouldHaveAndKeepEveryTableExact() {
     long best;
-    try (Resolver standard = new Resolver(3, 2, Settings.STANDARD, MODEL)) {
+    try (InMemoryResolver standard =
+        new InMemoryResolver(3, 2, InferenceSettings.STANDARD, MODEL)) {
       best = standard.resolve(source(MENTIONS)).score();
     }
-    Settings oneRound =
-        new Settings(0, Tactics.STANDARD, Settings.Placement.EDGES, 1, 50_000, 512 << 20);
-    try (Resolver resolver = new Resolver(3, 2, oneRound, MODEL)) {
+    InferenceSettings oneRound =
+        new InferenceSettings(
+            0,
+            SamplerSettings.STANDARD,
+            InferenceSettings.PlacementStrategy.EDGES,
+            1,
+            50_000,
+            512 << 20);
+    try (InMemoryResolver resolver = new InMemoryResolver(3, 2, oneRound, MODEL)) {
       long score = resolver.advance(source(MENTIONS), false).score();
       assertThat(score).isLessThan(best);
       long missed = best - score;
-      Map<String, Long> before = Audit.of(resolver, BY_ID);
+      Map<String, Long> before = InvariantChecker.of(resolver, BY_ID);
       for (int pass = 1; pass <= 3; pass++) {
         assertThat(resolver.searchAgain(pass, 3).score()).isGreaterThanOrEqualTo(score);
         score = resolver.resolution().score();
       }
       assertThat(best - score).isLessThan(missed / 4);
-      Map<String, Long> after = Audit.of(resolver, BY_ID);
-      before.values().forEach(id -> assertThat(after).containsValue(Audit.follow(id, resolver)));
+      Map<String, Long> after = InvariantChecker.of(resolver, BY_ID);
+      before
+          .values()
+          .forEach(id -> assertThat(after).containsValue(InvariantChecker.follow(id, resolver)));
     }
   }
 
   @Test
   void aPassThatGainsNothingChangesNoIdAndStaysSettled() {
-    try (Resolver resolver = new Resolver(3, 2, Settings.STANDARD, MODEL)) {
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(3, 2, InferenceSettings.STANDARD, MODEL)) {
       resolver.resolve(source(MENTIONS));
       Map<String, Long> before;
       long score;
       int pass = 0;
       do {
-        before = Audit.of(resolver, BY_ID);
+        before = InvariantChecker.of(resolver, BY_ID);
         score = resolver.resolution().score();
       } while (resolver.searchAgain(++pass, 1).score() > score);
-      assertThat(Audit.of(resolver, BY_ID)).isEqualTo(before);
+      assertThat(InvariantChecker.of(resolver, BY_ID)).isEqualTo(before);
       assertThat(resolver.resolution().settled()).isTrue();
     }
   }
@@ -70,7 +80,7 @@ final class IdleSearchTest {
             .map(attrs -> new Mention("m", null, Mention.Type.PERSON, "Wei Kafor", attrs, null))
             .map(MODEL::summarize)
             .toList();
-    ValueIndex index = new ValueIndex(block, 0);
+    BlockValueIndex index = new BlockValueIndex(block, 0);
     for (int i = 1600; i < 3200; i++) {
       assertThat(index.mostSimilarBefore(i).getInt(0)).isEqualTo(i - 1600);
     }

@@ -1,6 +1,6 @@
 package coref.server.gateway.backend;
 
-import coref.query.shard.Shards;
+import coref.query.shard.ShardTransport;
 import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -17,7 +17,7 @@ public interface Deployment {
    *
    * @param bulk whether they are read for a stream, which must not delay queries
    */
-  Shards shards(Manifest snapshot, boolean bulk);
+  ShardTransport shards(Manifest snapshot, boolean bulk);
 
   /** What keeps this gateway from serving, if anything does. */
   Optional<String> obstacle();

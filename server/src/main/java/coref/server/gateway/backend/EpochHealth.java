@@ -1,6 +1,6 @@
 package coref.server.gateway.backend;
 
-import coref.store.snapshot.Attempts;
+import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.Manifest;
 import java.time.Instant;
 
@@ -13,7 +13,7 @@ import java.time.Instant;
 public record EpochHealth(
     long next, boolean failing, int failures, String since, String cause, String error) {
 
-  public static EpochHealth of(Attempts attempts, Manifest newest) {
+  public static EpochHealth of(EpochAttempts attempts, Manifest newest) {
     long next = newest.epoch() + 1;
     if (!attempts.areFailingAfter(newest)) {
       return new EpochHealth(next, false, 0, null, null, null);

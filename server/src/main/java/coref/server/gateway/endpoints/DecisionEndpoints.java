@@ -6,26 +6,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.inference.stages.decisions.Ruling;
-import coref.inference.stages.decisions.Verdict;
-import coref.inference.stages.decisions.Verdict.Status;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
 import coref.model.mentions.BadInputException;
 import coref.query.SnapshotReader;
-import coref.query.results.Cursor;
-import coref.query.results.Page;
-import coref.query.results.Resolved;
-import coref.server.Pool;
+import coref.query.results.PageCursor;
+import coref.query.results.ResolvedMention;
+import coref.query.results.ResultPage;
+import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
-import coref.server.gateway.backend.Epochs;
-import coref.server.gateway.endpoints.Queries.Question;
-import coref.server.gateway.http.Json;
-import coref.server.gateway.http.Problem;
-import coref.server.gateway.http.Reply;
-import coref.server.gateway.http.Request;
-import coref.server.gateway.http.Uploads;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.export.DecisionJson;
-import coref.store.log.Batch;
+import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.Optional;
@@ -39,17 +39,21 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static final int PATIENCE_SECONDS = 10;
 
   private final Deployment deployment;
-  private final Epochs epochs;
-  private final Uploads uploads;
-  private final Ingest ingest;
-  private final Queries queries;
-  private final Pool tickets = new Pool("tickets", 4);
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final IngestEndpoint ingest;
+  private final QueryEndpoints queries;
+  private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
   /** A ruling that has no ticket yet. */
-  private record Draft(Decision decision, boolean revokes, String author, String note) {}
+  private record DecisionDraft(Decision decision, boolean revokes, String author, String note) {}
 
   public DecisionEndpoints(
-      Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest, Queries queries) {
+      Deployment deployment,
+      SnapshotSelector epochs,
+      RequestBodyReceiver uploads,
+      IngestEndpoint ingest,
+      QueryEndpoints queries) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
@@ -57,7 +61,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     this.queries = queries;
   }
 
-  public CompletableFuture<Reply> make(Request request) {
+  public CompletableFuture<ApiResponse> make(ApiRequest request) {
     return uploads
         .receiveSmall(request.http(), MOST_BYTES)
         .thenApply(DecisionJson::parse)
@@ -65,22 +69,22 @@ public final class DecisionEndpoints implements AutoCloseable {
             json ->
                 rule(
                     request,
-                    new Draft(
+                    new DecisionDraft(
                         DecisionJson.decisionIn(json),
                         false,
                         text(json, "author", AUTHOR_LENGTH),
                         text(json, "note", NOTE_LENGTH))));
   }
 
-  public CompletableFuture<Reply> revoke(Request request) {
+  public CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     String author = checked(request.parameter("author"), "author", AUTHOR_LENGTH);
     return Decision.withId(request.argument())
-        .map(decision -> rule(request, new Draft(decision, true, author, "")))
+        .map(decision -> rule(request, new DecisionDraft(decision, true, author, "")))
         .orElseGet(() -> get(request));
   }
 
   /** Mentions are never deleted, so those that this snapshot has will be in all that follow. */
-  private CompletableFuture<Reply> rule(Request request, Draft draft) {
+  private CompletableFuture<ApiResponse> rule(ApiRequest request, DecisionDraft draft) {
     return epochs
         .readLatest(
             snapshot -> {
@@ -101,17 +105,21 @@ public final class DecisionEndpoints implements AutoCloseable {
         .orTimeout(PATIENCE_SECONDS, SECONDS);
   }
 
-  private static Optional<Problem> objection(
-      Draft draft, Optional<Resolved> first, Optional<Resolved> second, long epoch) {
+  private static Optional<ProblemException> objection(
+      DecisionDraft draft,
+      Optional<ResolvedMention> first,
+      Optional<ResolvedMention> second,
+      long epoch) {
     Decision decision = draft.decision;
     // An id that is not Unicode would be looked up, and stored, as another.
     for (String id : decision.mentions()) {
-      Optional<Resolved> found = id.equals(decision.first()) ? first : second;
+      Optional<ResolvedMention> found = id.equals(decision.first()) ? first : second;
       if (found.isEmpty() || !found.get().mention().id().equals(id)) {
         String detail =
             "Epoch %d has no mention \"%s\". If it was just sent, wait until a snapshot holds it."
                 + " Nothing was stored.";
-        return Optional.of(new Problem(404, detail.formatted(epoch, id)).member("epoch", epoch));
+        return Optional.of(
+            new ProblemException(404, detail.formatted(epoch, id)).member("epoch", epoch));
       }
     }
     boolean joins = !draft.revokes && decision.kind() == Decision.Kind.SAME;
@@ -119,27 +127,29 @@ public final class DecisionEndpoints implements AutoCloseable {
       String detail =
           "One mention is of a person and the other of a company, so \"same\" contradicts their"
               + " types. If a type is wrong, revise that mention first. Nothing was stored.";
-      return Optional.of(new Problem(409, detail).member("epoch", epoch));
+      return Optional.of(new ProblemException(409, detail).member("epoch", epoch));
     }
     return Optional.empty();
   }
 
-  private Ruling sign(Draft draft, Manifest snapshot) throws IOException {
+  private DecisionEvent sign(DecisionDraft draft, Manifest snapshot) throws IOException {
     long ticket =
         deployment.storage().pointer().nextTicket() + snapshot.provenance().ticketOffset();
-    return new Ruling(
+    return new DecisionEvent(
         draft.decision,
         draft.revokes,
-        new Ruling.Signature(ticket, System.currentTimeMillis(), draft.author, draft.note));
+        new DecisionEvent.Attribution(
+            ticket, System.currentTimeMillis(), draft.author, draft.note));
   }
 
-  private CompletableFuture<Reply> store(Request request, Ruling ruling) {
+  private CompletableFuture<ApiResponse> store(ApiRequest request, DecisionEvent ruling) {
     if (request.finished().isComplete()) {
       // The ticket came after the 503, and could outrank what the client has sent since.
-      throw Problem.unavailable("The request was given up.");
+      throw ProblemException.unavailable("The request was given up.");
     }
     JsonNode json = DecisionJson.of(ruling.decision(), ruling.signature()).put("status", "pending");
-    return ingest.ruling(Batch.of(ruling), Reply.object(out -> Json.writeAll(json, out)));
+    return ingest.ruling(
+        LogEntry.of(ruling), ApiResponse.object(out -> ApiJson.writeAll(json, out)));
   }
 
   private static String text(JsonNode json, String field, int most) {
@@ -161,22 +171,26 @@ public final class DecisionEndpoints implements AutoCloseable {
     return text;
   }
 
-  public CompletableFuture<Reply> get(Request request) {
-    Question<Verdict> question =
+  public CompletableFuture<ApiResponse> get(ApiRequest request) {
+    SnapshotQuery<DecisionState> question =
         reader ->
             Decision.withId(request.argument())
                 .map(reader.decisions()::verdict)
                 .orElseGet(() -> completedFuture(Optional.empty()));
     return queries.answer(
-        request, null, 1, question, (found, json) -> Json.writeAll(DecisionJson.of(found), json));
+        request,
+        null,
+        1,
+        question,
+        (found, json) -> ApiJson.writeAll(DecisionJson.of(found), json));
   }
 
-  public CompletableFuture<Reply> list(Request request) {
-    int limit = request.limit(Queries.PAGE, SnapshotReader.MAX_LIMIT);
-    Cursor cursor = Queries.cursor(request);
+  public CompletableFuture<ApiResponse> list(ApiRequest request) {
+    int limit = request.limit(QueryEndpoints.PAGE, SnapshotReader.MAX_LIMIT);
+    PageCursor cursor = QueryEndpoints.cursor(request);
     String mention = request.parameter("mention");
     Status status = status(request.parameter("status"));
-    Question<Page<Verdict>> question =
+    SnapshotQuery<ResultPage<DecisionState>> question =
         reader -> reader.decisions().page(mention, status, limit, cursor).thenApply(Optional::of);
     return queries.answer(request, cursor, limit, question, DecisionEndpoints::writePage);
   }
@@ -194,9 +208,10 @@ public final class DecisionEndpoints implements AutoCloseable {
     return null;
   }
 
-  private static void writePage(Page<Verdict> page, JsonGenerator json) throws IOException {
+  private static void writePage(ResultPage<DecisionState> page, JsonGenerator json)
+      throws IOException {
     json.writeObjectField("decisions", page.items().stream().map(DecisionJson::of).toList());
-    Queries.writeNext(page, json);
+    QueryEndpoints.writeNext(page, json);
   }
 
   @Override

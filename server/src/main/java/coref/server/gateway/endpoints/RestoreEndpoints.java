@@ -3,16 +3,16 @@ package coref.server.gateway.endpoints;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import coref.server.Pool;
+import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
-import coref.server.gateway.backend.Epochs;
-import coref.server.gateway.http.Problem;
-import coref.server.gateway.http.Reply;
-import coref.server.gateway.http.Request;
-import coref.server.gateway.http.Uploads;
-import coref.store.restore.Chunk;
-import coref.store.restore.Staging;
-import coref.store.restore.Submission;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.StagedChunk;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import io.vertx.core.Context;
@@ -24,34 +24,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Takes an export into {@link Staging} while the service is empty, and tells how far it has come.
+ * Takes an export into {@link RestoreStaging} while the service is empty, and tells how far it has
+ * come.
  */
 public final class RestoreEndpoints implements AutoCloseable {
   private final Deployment deployment;
-  private final Epochs epochs;
-  private final Uploads uploads;
-  private final Ingest ingest;
-  private final Staging staging;
-  private final Pool pool = Pool.yielding("restore", 4);
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final IngestEndpoint ingest;
+  private final RestoreStaging staging;
+  private final BoundedThreadPool pool = BoundedThreadPool.yielding("restore", 4);
 
   private interface BodyReader {
-    Reply read(InputStream body) throws IOException;
+    ApiResponse read(InputStream body) throws IOException;
   }
 
-  public RestoreEndpoints(Deployment deployment, Epochs epochs, Uploads uploads, Ingest ingest) {
+  public RestoreEndpoints(
+      Deployment deployment,
+      SnapshotSelector epochs,
+      RequestBodyReceiver uploads,
+      IngestEndpoint ingest) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
     this.ingest = ingest;
-    this.staging = new Staging(deployment.storage().blobs());
+    this.staging = new RestoreStaging(deployment.storage().blobs());
   }
 
-  public CompletableFuture<Reply> upload(Request request) {
+  public CompletableFuture<ApiResponse> upload(ApiRequest request) {
     return withBody(
         request,
         body -> {
-          Chunk chunk = staging.upload(request.argument(), body);
-          return Reply.object(
+          StagedChunk chunk = staging.upload(request.argument(), body);
+          return ApiResponse.object(
               json -> {
                 json.writeStringField("kind", chunk.kind());
                 json.writeStringField("blob", chunk.blob());
@@ -60,14 +65,14 @@ public final class RestoreEndpoints implements AutoCloseable {
         });
   }
 
-  public CompletableFuture<Reply> submit(Request request) {
+  public CompletableFuture<ApiResponse> submit(ApiRequest request) {
     return withBody(
         request,
         body -> {
-          Submission slice = Staging.parse(body.readAllBytes());
-          Staging.State before = staging.state();
+          RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes());
+          RestoreStaging.StagingState before = staging.state();
           if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
-            throw new Problem(
+            throw new ProblemException(
                 409, "Another export is being restored: " + before.slices().get(0).export() + ".");
           }
           staging.submit(slice);
@@ -77,7 +82,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   }
 
   /** Also while mentions wait, since a restore that keeps failing holds them back. */
-  public CompletableFuture<Reply> abort(Request request) {
+  public CompletableFuture<ApiResponse> abort(ApiRequest request) {
     return whileEmpty(
         Manifest::isEmpty,
         () -> {
@@ -86,11 +91,11 @@ public final class RestoreEndpoints implements AutoCloseable {
         });
   }
 
-  public CompletableFuture<Reply> state(Request request) {
+  public CompletableFuture<ApiResponse> state(ApiRequest request) {
     return epochs.readLatest(snapshot -> pool.call(() -> describe(snapshot)));
   }
 
-  private CompletableFuture<Reply> withBody(Request request, BodyReader reader) {
+  private CompletableFuture<ApiResponse> withBody(ApiRequest request, BodyReader reader) {
     Context loop = Vertx.currentContext();
     return uploads
         .receive(request.http())
@@ -102,7 +107,8 @@ public final class RestoreEndpoints implements AutoCloseable {
                     .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release())));
   }
 
-  private CompletableFuture<Reply> whileEmpty(Predicate<Manifest> empty, Callable<Reply> work) {
+  private CompletableFuture<ApiResponse> whileEmpty(
+      Predicate<Manifest> empty, Callable<ApiResponse> work) {
     return epochs
         .latest()
         .thenCompose(
@@ -110,7 +116,7 @@ public final class RestoreEndpoints implements AutoCloseable {
                 empty.test(snapshot)
                     ? pool.call(work)
                     : completedFuture(
-                        new Problem(
+                        new ProblemException(
                                 409,
                                 "The service is not empty; restore into a new one. Nothing was changed.")
                             .toReply()));
@@ -120,11 +126,11 @@ public final class RestoreEndpoints implements AutoCloseable {
     return snapshot.isEmpty() && ingest.waiting(snapshot) == 0;
   }
 
-  private Reply describe(Manifest snapshot) throws IOException {
-    Staging.State staged = snapshot.isEmpty() ? staging.state() : null;
-    return Reply.object(
+  private ApiResponse describe(Manifest snapshot) throws IOException {
+    RestoreStaging.StagingState staged = snapshot.isEmpty() ? staging.state() : null;
+    return ApiResponse.object(
         json -> {
-          Provenance.Restore restore = snapshot.provenance().restore();
+          Provenance.RestoreInfo restore = snapshot.provenance().restore();
           if (restore != null) {
             json.writeStringField("state", "restored");
             json.writeStringField("export", restore.export());
@@ -137,7 +143,8 @@ public final class RestoreEndpoints implements AutoCloseable {
         });
   }
 
-  private static void write(Staging.State staged, JsonGenerator json) throws IOException {
+  private static void write(RestoreStaging.StagingState staged, JsonGenerator json)
+      throws IOException {
     if (staged.refusal() != null) {
       json.writeStringField("state", "refused");
       json.writeStringField("detail", staged.refusal());
@@ -146,7 +153,8 @@ public final class RestoreEndpoints implements AutoCloseable {
     } else {
       json.writeStringField("state", staged.isComplete() ? "restoring" : "receiving");
       json.writeStringField("export", staged.slices().get(0).export());
-      json.writeObjectField("slices", staged.slices().stream().map(Submission::part).toList());
+      json.writeObjectField(
+          "slices", staged.slices().stream().map(RestoreSubmission::part).toList());
     }
   }
 

@@ -1,5 +1,5 @@
 /**
- * One class for each part of the HTTP API. A mention enters the service at {@link Ingest}, and most
- * answers leave it through {@link Queries}.
+ * One class for each part of the HTTP API. A mention enters the service at {@link IngestEndpoint},
+ * and most answers leave it through {@link QueryEndpoints}.
  */
 package coref.server.gateway.endpoints;

@@ -10,21 +10,21 @@ import java.util.concurrent.CompletableFuture;
  * @param role the least that may use it, or null if it needs no token
  */
 public record Route(
-    String method, String path, List<String> segments, Role role, Endpoint endpoint) {
+    String method, String path, List<String> segments, TokenRole role, Endpoint endpoint) {
   /** Called on the event loop. It refuses a request by throwing, or by failing the future. */
   public interface Endpoint {
-    CompletableFuture<Reply> answer(Request request);
+    CompletableFuture<ApiResponse> answer(ApiRequest request);
   }
 
-  public static Route get(String path, Role role, Endpoint endpoint) {
+  public static Route get(String path, TokenRole role, Endpoint endpoint) {
     return new Route("GET", path, List.of(path.split("/", -1)), role, endpoint);
   }
 
-  public static Route post(String path, Role role, Endpoint endpoint) {
+  public static Route post(String path, TokenRole role, Endpoint endpoint) {
     return new Route("POST", path, List.of(path.split("/", -1)), role, endpoint);
   }
 
-  public static Route delete(String path, Role role, Endpoint endpoint) {
+  public static Route delete(String path, TokenRole role, Endpoint endpoint) {
     return new Route("DELETE", path, List.of(path.split("/", -1)), role, endpoint);
   }
 

@@ -17,10 +17,10 @@ public record Filing(
     FilingSource source,
     Company subject,
     List<TrueEntity> parties,
-    Clue clue) {
+    RevealedEvidence clue) {
 
-  /** What a filing of a planted join or split gives away. See {@link Revisions}. */
-  enum Clue {
+  /** What a filing of a planted join or split gives away. See {@link PlantedMergesAndSplits}. */
+  enum RevealedEvidence {
     /** An ordinary filing. */
     NONE,
     /** The address and the phone, and nothing that tells who it is. */

@@ -1,6 +1,6 @@
 package coref.tools.corpus.filings;
 
-import coref.tools.corpus.world.Dice;
+import coref.tools.corpus.world.SeededRandom;
 import java.util.List;
 import java.util.Locale;
 
@@ -13,7 +13,7 @@ enum FilingSource {
   COURT(0.6, 0.55, 0.9, 0.75, 0.1, 0.03, 0.6, "WU0"),
   TENDER(0.95, 0.03, 0.9, 0.55, 0.1, 0.85, 0.3, "F2"),
   PRESS(0.7, 0.1, 0, 0.08, 0, 0.02, 0.5, "N"),
-  // These are never drawn. OtherSources chooses and writes them.
+  // These are never drawn. NonRegisterSources chooses and writes them.
   NEWS,
   PATENT,
   COMMITTEE;
@@ -56,7 +56,7 @@ enum FilingSource {
     this.formPrefix = formPrefix;
   }
 
-  static FilingSource draw(Dice dice) {
+  static FilingSource draw(SeededRandom dice) {
     return dice.any(BY_SHARE);
   }
 
@@ -64,7 +64,7 @@ enum FilingSource {
     return formPrefix == null;
   }
 
-  String form(Dice dice) {
+  String form(SeededRandom dice) {
     return formPrefix + dice.between(1, 4);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Decides who is named in which generated filing. {@link FilingClerk} then writes the mentions,
- * with the variants, omissions and typos of real records.
+ * Decides who is named in which generated filing. {@link MentionGenerator} then writes the
+ * mentions, with the variants, omissions and typos of real records.
  */
 package coref.tools.corpus.filings;

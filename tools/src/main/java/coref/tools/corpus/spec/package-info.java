@@ -1,2 +1,4 @@
-/** The parameters of a generated corpus. The same {@link Recipe} always gives the same mentions. */
+/**
+ * The parameters of a generated corpus. The same {@link CorpusSpec} always gives the same mentions.
+ */
 package coref.tools.corpus.spec;

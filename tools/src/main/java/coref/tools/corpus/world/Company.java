@@ -1,7 +1,7 @@
 package coref.tools.corpus.world;
 
-import coref.tools.corpus.world.Circle.Kind;
-import coref.tools.corpus.world.Person.Role;
+import coref.tools.corpus.world.Community.Kind;
+import coref.tools.corpus.world.Person.CommunityRole;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
@@ -14,17 +14,19 @@ public final class Company implements TrueEntity {
   private static final double PLAIN_NAMES = 50_000;
 
   private static final int GIANT_BRANCHES = 400;
-  private static final List<Word> SISTERS = Trade.BUSINESS.words("sisters");
-  private static final List<Word> AGENTS = Trade.BUSINESS.words("agents");
+  private static final List<WordSpellings> SISTERS = Industry.BUSINESS.words("sisters");
+  private static final List<WordSpellings> AGENTS = Industry.BUSINESS.words("agents");
   private static final SkewedLexicon BRANDS =
       new SkewedLexicon(
-          Trade.BUSINESS.words("words"), 1, SkewedLexicon.lists(Trade.BUSINESS.text("coined")));
+          Industry.BUSINESS.words("words"),
+          1,
+          SkewedLexicon.lists(Industry.BUSINESS.text("coined")));
 
-  private final Circle circle;
+  private final Community circle;
   private final int index;
-  private final Dice dice;
+  private final SeededRandom dice;
 
-  Company(Circle circle, int index) {
+  Company(Community circle, int index) {
     this.circle = circle;
     this.index = index;
     dice = circle.dice.about(FIRST_MEMBER + index);
@@ -36,65 +38,72 @@ public final class Company implements TrueEntity {
   }
 
   @Override
-  public Circle circle() {
+  public Community circle() {
     return circle;
   }
 
   public CompanyName name(int date) {
-    Dice group = circle.dice.about("name");
-    Word legalForm = group.favoured(circle.town().country().legalForms());
+    SeededRandom group = circle.dice.about("name");
+    WordSpellings legalForm = group.favoured(circle.town().country().legalForms());
     if (circle.kind() == Kind.GIANT) {
-      return new CompanyName(Word.of("Northern Meridian"), Word.of("Bank"), sister(), legalForm);
+      return new CompanyName(
+          WordSpellings.of("Northern Meridian"), WordSpellings.of("Bank"), sister(), legalForm);
     }
-    Word trade = group.favoured(circle.kind() == Kind.AGENT ? AGENTS : circle.trade().names());
+    WordSpellings trade =
+        group.favoured(circle.kind() == Kind.AGENT ? AGENTS : circle.trade().names());
     boolean bare = circle.kind() != Kind.AGENT && group.chance(0.15);
-    Word brand = brand(isRenamed(date) ? dice.about("new name") : group);
-    return new CompanyName(brand, bare ? Word.NONE : trade, sister(), legalForm);
+    WordSpellings brand = brand(isRenamed(date) ? dice.about("new name") : group);
+    return new CompanyName(brand, bare ? WordSpellings.NONE : trade, sister(), legalForm);
   }
 
   private boolean isRenamed(int date) {
     return switch (circle.kind()) {
-      case JOINED -> date > (Years.FIRST_DAY + Years.LAST_DAY) / 2;
+      case JOINED -> date > (BasePeriod.FIRST_DAY + BasePeriod.LAST_DAY) / 2;
       case SPLIT -> false;
-      default -> Years.happened(dice.about("renamed"), 0.1, date);
+      default -> BasePeriod.happened(dice.about("renamed"), 0.1, date);
     };
   }
 
   /** A split circle's second company is a phoenix: it trades on under the name of the first. */
-  private Word sister() {
+  private WordSpellings sister() {
     return index == 0 || circle.kind() == Kind.SPLIT
-        ? Word.NONE
+        ? WordSpellings.NONE
         : SISTERS.get(
             (circle.dice.about("sisters").below(SISTERS.size()) + index) % SISTERS.size());
   }
 
   /** A registrar refuses a name that is taken, so in a large world most need one more word. */
-  private Word brand(Dice choice) {
-    Word wanted = wantedBrand(choice);
+  private WordSpellings brand(SeededRandom choice) {
+    WordSpellings wanted = wantedBrand(choice);
     return choice.chance(PLAIN_NAMES / (double) circle.world.circles())
         ? wanted
-        : Word.of(BRANDS.coinUsual(choice)).plus(" ", wanted);
+        : WordSpellings.of(BRANDS.coinUsual(choice)).plus(" ", wanted);
   }
 
-  private Word wantedBrand(Dice choice) {
+  private WordSpellings wantedBrand(SeededRandom choice) {
     return switch (choice.below(10)) {
-      case 0, 1 -> latin(founder(Role.HEAD).family());
+      case 0, 1 -> latin(founder(CommunityRole.HEAD).family());
       case 2 ->
-          latin(founder(Role.HEAD).family()).plus(" & ", latin(founder(Role.PARTNER).family()));
-      case 3 -> Word.of(choice.code("AAA"));
+          latin(founder(CommunityRole.HEAD).family())
+              .plus(" & ", latin(founder(CommunityRole.PARTNER).family()));
+      case 3 -> WordSpellings.of(choice.code("AAA"));
       case 4 -> choice.favoured(BRANDS.common());
-      case 5 -> Word.of(circle.town().name().usual()).plus(" ", choice.any(BRANDS.common()));
-      case 6 -> choice.any(BRANDS.common()).plus(" ", Word.of(circle.origin().placeName(choice)));
-      default -> Word.of(BRANDS.coinUsual(choice));
+      case 5 ->
+          WordSpellings.of(circle.town().name().usual()).plus(" ", choice.any(BRANDS.common()));
+      case 6 ->
+          choice
+              .any(BRANDS.common())
+              .plus(" ", WordSpellings.of(circle.origin().placeName(choice)));
+      default -> WordSpellings.of(BRANDS.coinUsual(choice));
     };
   }
 
-  private PersonName founder(Role role) {
-    return circle.person(role).name(Years.FIRST_DAY - 1);
+  private PersonName founder(CommunityRole role) {
+    return circle.person(role).name(BasePeriod.FIRST_DAY - 1);
   }
 
-  private static Word latin(Word word) {
-    return Word.of(word.usual());
+  private static WordSpellings latin(WordSpellings word) {
+    return WordSpellings.of(word.usual());
   }
 
   @Override
@@ -106,15 +115,15 @@ public final class Company implements TrueEntity {
 
   /** Where the work is done: for a small firm, often the founder's home. */
   public StreetAddress tradingAddress(int date) {
-    Dice office = circle.dice.about("office");
+    SeededRandom office = circle.dice.about("office");
     return office.chance(0.25)
-        ? circle.person(Role.HEAD).address(date)
+        ? circle.person(CommunityRole.HEAD).address(date)
         : circle.premises(office, date);
   }
 
   /** One of the giant's many offices. */
-  public StreetAddress branch(Dice clerk) {
-    Dice branch = circle.dice.about("branch").about(clerk.popular(GIANT_BRANCHES));
+  public StreetAddress branch(SeededRandom clerk) {
+    SeededRandom branch = circle.dice.about("branch").about(clerk.popular(GIANT_BRANCHES));
     return Town.draw(branch, circle.town().country()).address(branch);
   }
 
@@ -127,7 +136,7 @@ public final class Company implements TrueEntity {
   }
 
   public LocalDate incorporated() {
-    return LocalDate.ofEpochDay(Years.FIRST_DAY - dice.about("incorporated").below(9000));
+    return LocalDate.ofEpochDay(BasePeriod.FIRST_DAY - dice.about("incorporated").below(9000));
   }
 
   @Override
@@ -147,14 +156,14 @@ public final class Company implements TrueEntity {
 
   /** The group's, and kept through a change of name. */
   public String domain() {
-    CompanyName name = circle.company(0).name(Years.FIRST_DAY - 1);
-    return Letters.slug(name.brand().usual() + name.trade().usual())
+    CompanyName name = circle.company(0).name(BasePeriod.FIRST_DAY - 1);
+    return AsciiFolding.slug(name.brand().usual() + name.trade().usual())
         + circle.dice.about("domain").code("-AA9.").toLowerCase(Locale.ROOT)
         + circle.town().country().domain();
   }
 
   /** One of the three things that the group deals in. */
-  public String speciality(Dice clerk) {
+  public String speciality(SeededRandom clerk) {
     return circle
         .dice
         .about("speciality")
@@ -164,7 +173,7 @@ public final class Company implements TrueEntity {
   }
 
   /** The name of one of the group's two products or sites. */
-  public String product(Dice clerk) {
+  public String product(SeededRandom clerk) {
     return BRANDS.coinUsual(circle.dice.about("product").about(clerk.below(2)));
   }
 }

@@ -6,4 +6,5 @@ package coref.tools.corpus.world;
  * @param trade may be empty
  * @param sister what tells it from the others of its group; empty for the main company
  */
-public record CompanyName(Word brand, Word trade, Word sister, Word legalForm) {}
+public record CompanyName(
+    WordSpellings brand, WordSpellings trade, WordSpellings sister, WordSpellings legalForm) {}

@@ -13,16 +13,16 @@ import java.util.List;
  * @param towns the largest; the others are coined like family names
  */
 public record Country(
-    Word name,
-    Word nationality,
+    WordSpellings name,
+    WordSpellings nationality,
     String dial,
     String domain,
     String postcode,
-    List<Word> legalForms,
-    List<Word> streets,
-    List<Word> regions,
-    List<Word> towns,
-    Naming naming) {
+    List<WordSpellings> legalForms,
+    List<WordSpellings> streets,
+    List<WordSpellings> regions,
+    List<WordSpellings> towns,
+    NamingConvention naming) {
 
   static final Country BRITAIN = load("gb");
   static final Country CHINA = load("cn");
@@ -46,10 +46,10 @@ public record Country(
   }
 
   private static Country load(String code) {
-    Vocabulary words = new Vocabulary(code);
+    WordResource words = new WordResource(code);
     return new Country(
-        Word.parse(words.text("country")),
-        Word.parse(words.text("nationality")),
+        WordSpellings.parse(words.text("country")),
+        WordSpellings.parse(words.text("nationality")),
         words.text("dial"),
         words.text("domain"),
         words.text("postcode"),
@@ -57,15 +57,15 @@ public record Country(
         words.words("streets"),
         words.words("regions"),
         words.words("towns"),
-        Naming.from(words));
+        NamingConvention.from(words));
   }
 
-  static Country draw(Dice dice) {
+  static Country draw(SeededRandom dice) {
     return dice.any(BY_PERCENT);
   }
 
   /** A name for a street or a small town. */
-  String placeName(Dice dice) {
+  String placeName(SeededRandom dice) {
     return naming.family().coinUsual(dice);
   }
 }

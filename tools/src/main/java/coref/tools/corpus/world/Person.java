@@ -1,13 +1,13 @@
 package coref.tools.corpus.world;
 
-import coref.tools.corpus.world.Circle.Kind;
+import coref.tools.corpus.world.Community.Kind;
 import java.time.LocalDate;
 import java.util.List;
 
 /** One member of a circle. */
 public final class Person implements TrueEntity {
   /** The first four are a family. A child may be a junior, and the second child a twin. */
-  public enum Role {
+  public enum CommunityRole {
     HEAD,
     SPOUSE,
     CHILD,
@@ -16,16 +16,16 @@ public final class Person implements TrueEntity {
     SECOND_PARTNER
   }
 
-  private static final List<Word> TITLES = Trade.BUSINESS.words("titles");
-  private static final List<Word> MAIL = Trade.BUSINESS.words("mail");
+  private static final List<WordSpellings> TITLES = Industry.BUSINESS.words("titles");
+  private static final List<WordSpellings> MAIL = Industry.BUSINESS.words("mail");
   private static final List<String> OKAFOR_MIDDLE_NAMES = List.of("Adaeze", "", "Ngozi", "");
   private static final int YEAR = 365;
 
-  private final Circle circle;
-  private final Role role;
-  private final Dice dice;
+  private final Community circle;
+  private final CommunityRole role;
+  private final SeededRandom dice;
 
-  Person(Circle circle, Role role) {
+  Person(Community circle, CommunityRole role) {
     this.circle = circle;
     this.role = role;
     dice = circle.dice.about(role.ordinal());
@@ -37,102 +37,104 @@ public final class Person implements TrueEntity {
   }
 
   @Override
-  public Circle circle() {
+  public Community circle() {
     return circle;
   }
 
   public boolean isWoman() {
-    if (role == Role.SPOUSE) {
+    if (role == CommunityRole.SPOUSE) {
       return !head().isWoman();
     }
-    if (role == Role.HEAD && (circle.mariaOkafor() >= 0 || circle.kind() == Kind.JOINED)) {
+    if (role == CommunityRole.HEAD && (circle.mariaOkafor() >= 0 || circle.kind() == Kind.JOINED)) {
       return true;
     }
     return circle.kind() != Kind.SPLIT && dice.about("woman").chance(0.36);
   }
 
   public PersonName name(int date) {
-    if (role == Role.HEAD && circle.kind() == Kind.HOT_NAME) {
+    if (role == CommunityRole.HEAD && circle.kind() == Kind.HOT_NAME) {
       return PersonName.of("Wei", "", "Wang");
     }
-    if (role == Role.HEAD && circle.mariaOkafor() >= 0) {
+    if (role == CommunityRole.HEAD && circle.mariaOkafor() >= 0) {
       return PersonName.of("Maria", OKAFOR_MIDDLE_NAMES.get(circle.mariaOkafor()), "Okafor");
     }
-    Naming naming = origin().naming();
+    NamingConvention naming = origin().naming();
     boolean woman = isWoman();
     boolean junior = isJunior();
-    Dice choice = (junior ? head() : this).namesake().about("given");
-    Word given = naming.given(choice, woman);
-    Word middle = naming.middle(choice, woman);
+    SeededRandom choice = (junior ? head() : this).namesake().about("given");
+    WordSpellings given = naming.given(choice, woman);
+    WordSpellings middle = naming.middle(choice, woman);
     return new PersonName(
         given,
-        middle.equals(given) ? Word.NONE : middle,
+        middle.equals(given) ? WordSpellings.NONE : middle,
         familyName(naming, woman, date),
         naming.familyFirst(),
         junior);
   }
 
-  private Word familyName(Naming naming, boolean woman, int date) {
+  private WordSpellings familyName(NamingConvention naming, boolean woman, int date) {
     if (woman && naming.changesInMarriage() && hasMarried(date)) {
       return drawFamilyName(naming, dice.about("married name"), true);
     }
     boolean own =
         !isFamily()
-            || (role == Role.SPOUSE
+            || (role == CommunityRole.SPOUSE
                 && (!naming.changesInMarriage() || dice.about("keeps name").chance(0.25)));
     if (!own && circle.mariaOkafor() >= 0) {
-      return Word.of("Okafor");
+      return WordSpellings.of("Okafor");
     }
     return drawFamilyName(naming, (own ? this : head()).namesake().about("family"), woman);
   }
 
   /** In the United States, three people in five have none of the thousand commonest names. */
-  private Word drawFamilyName(Naming naming, Dice choice, boolean woman) {
+  private WordSpellings drawFamilyName(
+      NamingConvention naming, SeededRandom choice, boolean woman) {
     if (circle.world.rareNames() && !naming.familyFirst() && choice.chance(0.6)) {
       String name = RareWords.draw(choice, 6_000_000, 1000);
-      return Word.of(Character.toUpperCase(name.charAt(0)) + name.substring(1));
+      return WordSpellings.of(Character.toUpperCase(name.charAt(0)) + name.substring(1));
     }
     return naming.family(choice, woman);
   }
 
   private boolean hasMarried(int date) {
     return circle.kind() == Kind.JOINED
-        ? dice.about("marries").chance(0.5) && date > (Years.FIRST_DAY + Years.LAST_DAY) / 2
-        : role != Role.SPOUSE && Years.happened(dice.about("marries"), 0.15, date);
+        ? dice.about("marries").chance(0.5)
+            && date > (BasePeriod.FIRST_DAY + BasePeriod.LAST_DAY) / 2
+        : role != CommunityRole.SPOUSE && BasePeriod.happened(dice.about("marries"), 0.15, date);
   }
 
   /**
    * The dice that choose the name. One in five shares them with a few strangers, so that even a
    * small corpus has namesakes, and a rare name is no proof.
    */
-  private Dice namesake() {
-    Dice choice = dice.about("namesake");
+  private SeededRandom namesake() {
+    SeededRandom choice = dice.about("namesake");
     if (!choice.chance(0.2)) {
       return dice;
     }
-    return new Dice(circle.world.seed())
+    return new SeededRandom(circle.world.seed())
         .about("name")
         .about(choice.below(1 + circle.world.circles() / 80));
   }
 
   private boolean isJunior() {
-    return role == Role.CHILD
+    return role == CommunityRole.CHILD
         && !isWoman()
         && !head().isWoman()
         && (circle.kind() == Kind.SPLIT || dice.about("junior").chance(0.2));
   }
 
   private boolean isFamily() {
-    return role != Role.PARTNER && role != Role.SECOND_PARTNER;
+    return role != CommunityRole.PARTNER && role != CommunityRole.SECOND_PARTNER;
   }
 
   private Person head() {
-    return role == Role.HEAD ? this : circle.person(Role.HEAD);
+    return role == CommunityRole.HEAD ? this : circle.person(CommunityRole.HEAD);
   }
 
   /** The country of the person's name and nationality. */
   public Country origin() {
-    Dice choice = dice.about("origin");
+    SeededRandom choice = dice.about("origin");
     return isFamily() || choice.chance(0.75) ? circle.origin() : Country.draw(choice);
   }
 
@@ -141,20 +143,21 @@ public final class Person implements TrueEntity {
   }
 
   private int birthDay() {
-    Dice birth = dice.about("birth");
+    SeededRandom birth = dice.about("birth");
     return switch (role) {
       case HEAD -> birth.between(-35 * YEAR, 0) + birth.between(0, 5 * YEAR);
       case SPOUSE -> head().birthDay() + birth.between(-6 * YEAR, 6 * YEAR);
       case CHILD -> head().birthDay() + birth.between(20 * YEAR, 30 * YEAR);
       case SECOND_CHILD ->
-          circle.person(Role.CHILD).birthDay()
+          circle.person(CommunityRole.CHILD).birthDay()
               + (birth.chance(0.2) ? 0 : birth.between(YEAR, 5 * YEAR));
       case PARTNER, SECOND_PARTNER -> birth.between(-25 * YEAR, 22 * YEAR);
     };
   }
 
   public Town birthPlace() {
-    Dice choice = (isFamily() && role != Role.SPOUSE ? circle.dice : dice).about("birth place");
+    SeededRandom choice =
+        (isFamily() && role != CommunityRole.SPOUSE ? circle.dice : dice).about("birth place");
     return choice.chance(0.4) ? circle.town() : Town.draw(choice, origin());
   }
 
@@ -168,10 +171,12 @@ public final class Person implements TrueEntity {
     return Phone.draw(household(date).about("landline"), circle.town().country());
   }
 
-  private Dice household(int date) {
-    boolean child = role == Role.CHILD || role == Role.SECOND_CHILD;
+  private SeededRandom household(int date) {
+    boolean child = role == CommunityRole.CHILD || role == CommunityRole.SECOND_CHILD;
     boolean left =
-        child && circle.kind() != Kind.SPLIT && Years.happened(dice.about("leaves"), 0.4, date);
+        child
+            && circle.kind() != Kind.SPLIT
+            && BasePeriod.happened(dice.about("leaves"), 0.4, date);
     return (isFamily() && !left ? circle.dice : dice).about("home");
   }
 
@@ -182,12 +187,12 @@ public final class Person implements TrueEntity {
 
   @Override
   public String email() {
-    Dice choice = dice.about("email");
-    PersonName name = name(Years.FIRST_DAY);
-    String given = Letters.slug(name.given().spell(choice, 0.3));
+    SeededRandom choice = dice.about("email");
+    PersonName name = name(BasePeriod.FIRST_DAY);
+    String given = AsciiFolding.slug(name.given().spell(choice, 0.3));
     String front = choice.chance(0.6) ? given + "." : given.substring(0, 1);
     return front
-        + Letters.slug(name.family().usual())
+        + AsciiFolding.slug(name.family().usual())
         + choice.below(circle.kind() == Kind.HOT_NAME ? 1_000_000_000 : 100_000)
         + "@"
         + choice.favoured(MAIL).usual();
@@ -199,10 +204,10 @@ public final class Person implements TrueEntity {
   }
 
   /** What the person is trained in, or a title that says nothing. */
-  public Word occupation(Dice clerk) {
-    Dice own = dice.about("occupation");
-    Word title = own.favoured(TITLES);
-    Trade trade = own.chance(0.7) ? circle.trade() : Trade.draw(own);
+  public WordSpellings occupation(SeededRandom clerk) {
+    SeededRandom own = dice.about("occupation");
+    WordSpellings title = own.favoured(TITLES);
+    Industry trade = own.chance(0.7) ? circle.trade() : Industry.draw(own);
     return clerk.chance(0.3) ? title : own.favoured(trade.occupations());
   }
 

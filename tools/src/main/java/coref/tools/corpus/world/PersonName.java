@@ -7,9 +7,14 @@ package coref.tools.corpus.world;
  * @param junior whether the father has the same name
  */
 public record PersonName(
-    Word given, Word middle, Word family, boolean familyFirst, boolean junior) {
+    WordSpellings given,
+    WordSpellings middle,
+    WordSpellings family,
+    boolean familyFirst,
+    boolean junior) {
 
   static PersonName of(String given, String middle, String family) {
-    return new PersonName(Word.of(given), Word.of(middle), Word.of(family), false, false);
+    return new PersonName(
+        WordSpellings.of(given), WordSpellings.of(middle), WordSpellings.of(family), false, false);
   }
 }

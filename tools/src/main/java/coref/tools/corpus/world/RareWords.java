@@ -10,13 +10,13 @@ public final class RareWords {
   private RareWords() {}
 
   /** One of so many words. A higher offset makes the commonest less common. */
-  public static String draw(Dice dice, long words, double offset) {
+  public static String draw(SeededRandom dice, long words, double offset) {
     return ofRank(dice.zipf(words, offset));
   }
 
   /** Three syllables that are scattered by the rank, so that common words are not all alike. */
   private static String ofRank(long rank) {
-    Dice spelling = new Dice(rank).about("spelling");
+    SeededRandom spelling = new SeededRandom(rank).about("spelling");
     StringBuilder word = new StringBuilder();
     for (int i = 0; i < 3; i++) {
       int syllable = spelling.below(SYLLABLES);

@@ -7,28 +7,29 @@ import java.util.List;
  * Words with a heavy tail: a short list of real, common ones, and tens of thousands of rare ones
  * that are coined from parts.
  */
-record SkewedLexicon(List<Word> common, double coinedShare, List<List<Word>> parts) {
+record SkewedLexicon(
+    List<WordSpellings> common, double coinedShare, List<List<WordSpellings>> parts) {
 
   /** Reads lists that are separated by semicolons. */
-  static List<List<Word>> lists(String text) {
-    return Arrays.stream(text.split(";")).map(Word::list).toList();
+  static List<List<WordSpellings>> lists(String text) {
+    return Arrays.stream(text.split(";")).map(WordSpellings::list).toList();
   }
 
-  Word draw(Dice dice) {
+  WordSpellings draw(SeededRandom dice) {
     return dice.chance(coinedShare) ? coin(dice) : dice.favoured(common);
   }
 
   /** A coined word in its usual spelling only, which costs much less. */
-  String coinUsual(Dice dice) {
+  String coinUsual(SeededRandom dice) {
     StringBuilder word = new StringBuilder();
-    for (List<Word> choices : parts) {
+    for (List<WordSpellings> choices : parts) {
       word.append(dice.favoured(choices).usual());
     }
     return word.toString();
   }
 
-  private Word coin(Dice dice) {
-    Word word = dice.favoured(parts.get(0));
+  private WordSpellings coin(SeededRandom dice) {
+    WordSpellings word = dice.favoured(parts.get(0));
     for (int i = 1; i < parts.size(); i++) {
       word = word.plus("", dice.favoured(parts.get(i)));
     }

@@ -4,8 +4,8 @@ package coref.tools.corpus.world;
 public record StreetAddress(Town town, int street, int house, int flat) {
 
   /** The house and the street, abbreviated or not. */
-  public String line(Dice clerk) {
-    Dice dice = town.dice().about(street);
+  public String line(SeededRandom clerk) {
+    SeededRandom dice = town.dice().about(street);
     Country country = town.country();
     String line =
         dice.favoured(country.streets())
@@ -21,7 +21,7 @@ public record StreetAddress(Town town, int street, int house, int flat) {
   public String postcode() {
     String district = town.dice().about("postcode").code(town.country().postcode());
     char[] code = district.toCharArray();
-    Dice dice = town.dice().about(street).about("postcode");
+    SeededRandom dice = town.dice().about(street).about("postcode");
     String pattern = town.country().postcode();
     for (int i = 0; i < code.length; i++) {
       if (pattern.charAt(i) == '0') {

@@ -5,28 +5,28 @@ public record Town(Country country, int rank) {
   private static final int TOWNS = 20_000;
   private static final int STREETS_IN_THE_LARGEST = 60_000;
 
-  static Town draw(Dice dice, Country country) {
+  static Town draw(SeededRandom dice, Country country) {
     return new Town(country, (int) dice.zipf(TOWNS, 0.7));
   }
 
-  public Word name() {
+  public WordSpellings name() {
     return rank < country.towns().size()
         ? country.towns().get(rank)
-        : Word.of(country.placeName(dice().about("name")));
+        : WordSpellings.of(country.placeName(dice().about("name")));
   }
 
-  public Word region() {
+  public WordSpellings region() {
     return country.regions().get(rank % country.regions().size());
   }
 
-  StreetAddress address(Dice dice) {
+  StreetAddress address(SeededRandom dice) {
     int street = dice.below(20 + STREETS_IN_THE_LARGEST / (rank + 1));
     int house = 1 + (int) (dice.unit() * dice.unit() * 250);
     return new StreetAddress(this, street, house, dice.chance(0.25) ? dice.between(1, 40) : 0);
   }
 
   /** The map is the same under every seed. */
-  Dice dice() {
-    return new Dice(rank).about(country.domain());
+  SeededRandom dice() {
+    return new SeededRandom(rank).about(country.domain());
   }
 }

@@ -1,0 +1,177 @@
+package coref.batch.tables;
+
+import static coref.model.features.AttributeKeys.snakeCase;
+import static java.util.stream.Collectors.joining;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A mapping applied to one table's header: which cells make each field and each attribute. */
+final class ColumnLayout {
+  private static final List<String> FIELDS =
+      List.of("id", "type", "name", "doc", "context", "revision");
+  private static final int COLUMNS_SHOWN = 40;
+
+  private final List<String> header;
+  private final ColumnMapping mapping;
+  private final Map<String, List<Integer>> sources = new LinkedHashMap<>();
+  private final Set<Integer> ignored = new HashSet<>();
+
+  ColumnLayout(List<String> header, ColumnMapping mapping) {
+    this.header = header;
+    this.mapping = mapping;
+    mapping.ignored().forEach(column -> ignored.add(find(column, "--ignore")));
+    mapping
+        .columns()
+        .forEach((field, columns) -> sources.put(snakeCase(field), findAll(field, columns)));
+    takeTheRestByName();
+    List<String> remedies = new ArrayList<>();
+    if (isMissing("name", false)) {
+      remedies.add("--map name=COLUMN (or name=FIRST+LAST)");
+    }
+    if (isMissing("id", mapping.numbered())) {
+      remedies.add("--map id=COLUMN (or --number-rows)");
+    }
+    if (isMissing("type", mapping.type() != null)) {
+      remedies.add("--type person|company (or --map type=COLUMN)");
+    }
+    if (!remedies.isEmpty()) {
+      throw new BadInputException(
+          "a mention needs a name, an id and a type; add %s. %s"
+              .formatted(String.join(" and ", remedies), listColumns()));
+    }
+  }
+
+  private List<Integer> findAll(String field, String columns) {
+    String[] names = header.contains(columns) ? new String[] {columns} : columns.split("\\+", -1);
+    return Arrays.stream(names).map(name -> find(name, "--map " + field)).toList();
+  }
+
+  private int find(String column, String option) {
+    if (header.contains(column)) {
+      return header.indexOf(column);
+    }
+    return IntStream.range(0, header.size())
+        .filter(i -> snakeCase(header.get(i)).equals(snakeCase(column)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "%s names the column \"%s\", which is missing. %s"
+                        .formatted(option, column, listColumns())));
+  }
+
+  /** A column without a name is a data frame's index, and no evidence. */
+  private void takeTheRestByName() {
+    Set<Integer> taken = new HashSet<>(ignored);
+    sources.values().forEach(taken::addAll);
+    for (int i = 0; i < header.size(); i++) {
+      String key = snakeCase(header.get(i));
+      if (taken.contains(i) || key.isEmpty() || header.get(i).startsWith("__index_level_")) {
+        continue;
+      }
+      if (sources.putIfAbsent(key, List.of(i)) != null) {
+        throw new BadInputException(
+            "\"%s\" would come from both %s and \"%s\"; rename one, --ignore it, or --map it to another attribute"
+                .formatted(key, quoted(sources.get(key)), header.get(i)));
+      }
+    }
+  }
+
+  private boolean isMissing(String field, boolean givenOtherwise) {
+    if (givenOtherwise && sources.containsKey(field)) {
+      throw new BadInputException(
+          "\"%s\" is given by an option and also by the column %s; drop the option, or --ignore the column"
+              .formatted(field, quoted(sources.get(field))));
+    }
+    return !givenOtherwise && !sources.containsKey(field);
+  }
+
+  private String listColumns() {
+    String shown = header.stream().limit(COLUMNS_SHOWN).collect(joining(", "));
+    return "The columns are: " + shown + (header.size() > COLUMNS_SHOWN ? ", ..." : "");
+  }
+
+  private String quoted(List<Integer> columns) {
+    return columns.stream().map(i -> '"' + header.get(i) + '"').collect(joining(" + "));
+  }
+
+  /** One line by which a user can see that the table is understood. */
+  String describe() {
+    List<String> fields = new ArrayList<>();
+    List<String> attrs = new ArrayList<>();
+    sources.forEach(
+        (key, columns) -> {
+          if (FIELDS.contains(key)) {
+            fields.add(key + " from " + quoted(columns));
+          } else {
+            attrs.add(key);
+          }
+        });
+    return String.join(", ", fields)
+        + "; attributes: "
+        + (attrs.isEmpty() ? "none" : String.join(", ", attrs));
+  }
+
+  /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
+  Mention mention(InputTable.InputRow row, String file, long number) {
+    if (row.cells().size() != header.size()) {
+      throw new BadInputException(
+          "the row has %d values and the header %d; put a value that holds the separator in quotes"
+              .formatted(row.cells().size(), header.size()));
+    }
+    Map<String, String> values = new HashMap<>();
+    sources.forEach((key, columns) -> values.put(key, join(row, columns)));
+    values.values().removeIf(String::isEmpty);
+    String id = mapping.numbered() ? Long.toString(number) : values.remove("id");
+    if (id != null && (mapping.numbered() || mapping.prefixed())) {
+      id = file + ":" + id;
+    }
+    Mention.Type type = mapping.type() == null ? type(values.remove("type")) : mapping.type();
+    String name = values.remove("name");
+    String doc = values.remove("doc");
+    String context = values.remove("context");
+    long revision = revision(values.remove("revision"));
+    row.pairs()
+        .forEach(
+            (column, pairs) -> {
+              if (!ignored.contains(column)) {
+                pairs.forEach(values::putIfAbsent);
+              }
+            });
+    return new Mention(id, doc, type, name, values, context, revision, Map.of());
+  }
+
+  private static String join(InputTable.InputRow row, List<Integer> columns) {
+    if (columns.size() == 1) {
+      return row.cells().get(columns.get(0)).strip();
+    }
+    return columns.stream()
+        .map(i -> row.cells().get(i).strip())
+        .filter(cell -> !cell.isEmpty())
+        .collect(joining(" "));
+  }
+
+  private static Mention.Type type(String label) {
+    return MentionJson.type(label == null ? null : label.toLowerCase(Locale.ROOT));
+  }
+
+  private static long revision(String text) {
+    try {
+      return text == null ? 0 : Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new BadInputException("\"revision\" is not a whole number; write one, such as 2");
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package coref.batch.tables;
+
+import coref.model.mentions.Mention;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the user has said about a table's columns. The others are taken by their own names.
+ *
+ * @param columns by field or attribute, its column, or several joined by "+"
+ * @param type of every row, or null if a column says
+ * @param numbered whether a row's id is its place in the file
+ * @param prefixed whether ids get the file's name in front
+ */
+public record ColumnMapping(
+    Map<String, String> columns,
+    Mention.Type type,
+    List<String> ignored,
+    boolean numbered,
+    boolean prefixed) {}

@@ -1,0 +1,39 @@
+package coref.batch.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.mentions.Mention;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class IdCollisionDetectorTest {
+  private final IdCollisionDetector collisions =
+      new IdCollisionDetector(List.of(Path.of("a.csv"), Path.of("b.csv")), 100);
+
+  @Test
+  void repeatsRevisionsAndConflictsWithinOneTableAreNoCollisions() {
+    collisions.add(0, row(1, "Ann Lee", 0));
+    collisions.add(0, row(1, "Bo Day", 0));
+    collisions.add(1, row(1, "Ann Lee", 0));
+    collisions.add(1, row(1, "Ann B. Lee", 1));
+    assertThat(collisions.describe()).isEmpty();
+  }
+
+  @Test
+  void anOverlapIsFoundAmongFarMoreIdsThanAreKept() {
+    for (int table = 0; table < 2; table++) {
+      for (int id = 0; id < 10_000; id++) {
+        collisions.add(table, row(id + 5000 * table, "Name " + table, 0));
+      }
+    }
+    assertThat(collisions.describe().orElseThrow())
+        .matches("at least \\d\\d rows .* a.csv and b.csv");
+  }
+
+  private static Mention row(int id, String name, long revision) {
+    return new Mention(
+        "" + id, null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of());
+  }
+}

@@ -1,0 +1,119 @@
+package coref.cli.client;
+
+import static coref.server.client.CorefClient.encode;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.query.SearchRequest;
+import coref.server.client.CorefClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The entities that a search found, each with its first mentions, laid out for an analyst. */
+public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode> entities) {
+  private static final int WIDTH = 120;
+
+  public static SearchResultPrinter of(CorefClient client, SearchRequest query, int mentions)
+      throws IOException, InterruptedException {
+    JsonNode found = client.get(path(query));
+    // By id, since two of them may have become one since the search.
+    Map<String, JsonNode> entities = new LinkedHashMap<>();
+    for (JsonNode hit : found.path("entities")) {
+      JsonNode entity = listing(client, hit.path("id").asText(), mentions);
+      entities.putIfAbsent(entity.path("id").asText(), entity);
+    }
+    return new SearchResultPrinter(
+        query, found.path("epoch").asLong(), List.copyOf(entities.values()));
+  }
+
+  private static String path(SearchRequest query) {
+    StringBuilder path = new StringBuilder("/v1/search?name=" + encode(query.name()));
+    path.append("&limit=").append(query.limit()).append("&similar=").append(query.similar());
+    if (query.type() != null) {
+      path.append("&type=").append(query.type().label());
+    }
+    query
+        .attrs()
+        .forEach((key, value) -> path.append("&attr." + encode(key) + "=" + encode(value)));
+    return path.toString();
+  }
+
+  private static JsonNode listing(CorefClient client, String id, int most)
+      throws IOException, InterruptedException {
+    String path = "/v1/entities/" + id + "?limit=";
+    ObjectNode entity = (ObjectNode) client.get(path + most);
+    while (entity.hasNonNull("next") && entity.get("mentions").size() < most) {
+      int left = most - entity.get("mentions").size();
+      JsonNode page = client.get(path + left + "&cursor=" + entity.get("next").asText());
+      page.get("mentions").forEach(entity.withArrayProperty("mentions")::add);
+      entity.set("next", page.get("next"));
+    }
+    return entity;
+  }
+
+  public void print(PrintWriter out) {
+    String more = entities.size() == query.limit() ? " (the best; there may be more)" : "";
+    out.printf(
+        "%s named like \"%s\" in epoch %d%s%n",
+        count(entities.size(), "entity", "entities"), query.name(), epoch, more);
+    entities.forEach(entity -> print(entity, out));
+    out.flush();
+  }
+
+  private static void print(JsonNode entity, PrintWriter out) {
+    long size = entity.path("size").asLong();
+    out.println();
+    out.println(
+        plain(
+            "%s (%s %s): %s"
+                .formatted(
+                    entity.path("name").asText(),
+                    entity.path("type").asText(),
+                    entity.path("id").asText(),
+                    count(size, "mention", "mentions"))));
+    JsonNode mentions = entity.path("mentions");
+    int filings = widest(mentions.valueStream().map(SearchResultPrinter::filing).toList());
+    int names = widest(mentions.valueStream().map(m -> m.path("name").asText()).toList());
+    String layout = "  %-" + filings + "s  %-" + names + "s  %s";
+    mentions
+        .valueStream()
+        .sorted(comparing(SearchResultPrinter::filing))
+        .forEach(mention -> out.println(line(layout, mention)));
+    if (size > mentions.size()) {
+      out.printf("  and %d more; --filings %d shows all%n", size - mentions.size(), size);
+    }
+  }
+
+  private static String line(String layout, JsonNode mention) {
+    String attrs = mention.path("attrs").valueStream().map(JsonNode::asText).collect(joining(", "));
+    String start = String.format(layout, filing(mention), mention.path("name").asText(), "");
+    int room = Math.max(WIDTH - start.length(), WIDTH / 4);
+    if (attrs.codePointCount(0, attrs.length()) > room) {
+      attrs = attrs.substring(0, attrs.offsetByCodePoints(0, room - 3)) + "...";
+    }
+    return plain((start + attrs).stripTrailing());
+  }
+
+  /** A mention that names no filing is shown by its own id. */
+  private static String filing(JsonNode mention) {
+    return mention.path(mention.has("doc") ? "doc" : "id").asText();
+  }
+
+  private static int widest(List<String> texts) {
+    return Math.min(Math.max(texts.stream().mapToInt(String::length).max().orElse(1), 1), 40);
+  }
+
+  private static String count(long number, String one, String many) {
+    return number + " " + (number == 1 ? one : many);
+  }
+
+  /** Anyone can file a record, and must not get to steer the analyst's terminal. */
+  private static String plain(String text) {
+    return text.replaceAll("\\p{Cc}", " ");
+  }
+}

@@ -1,0 +1,259 @@
+package coref.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.config.NodePort;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.junit.jupiter.api.function.Executable;
+
+/**
+ * Someone who knows every protocol and not the secret. Each method makes a request that an open
+ * port would serve, and fails unless it is refused.
+ */
+record UnauthenticatedClient(InetSocketAddress address) {
+  private static final int PATIENCE_MILLIS = 60_000;
+  private static final String GUESS = "0".repeat(64);
+
+  private interface Attack {
+    void writeTo(DataOutputStream out) throws IOException;
+  }
+
+  /** A new kind of port does not compile until it has an attack. */
+  void attack(NodePort port) throws Throwable {
+    Executable attack =
+        switch (port) {
+          case HTTP -> this::readASnapshot;
+          case SHARD_SERVER -> this::poseAsAGateway;
+          case VOTER_CLIENT -> this::listZnodes;
+          case VOTER_QUORUM -> this::poseAsAFollower;
+          case VOTER_ELECTION -> this::joinAnElection;
+          case BOOKIE -> this::readAnEntry;
+          case SPARK_MASTER, SPARK_WORKER, SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS ->
+              this::callSpark;
+          case MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> this::browseSpark;
+          case SUPERVISOR, VOTER_STATUS -> this::askForStatus;
+        };
+    attack.execute();
+  }
+
+  private void readASnapshot() throws IOException {
+    String request =
+        "GET /v1/snapshots/latest HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nConnection: close\r\n\r\n";
+    assertThat(text(untilHungUp(out -> out.writeBytes(request.formatted(GUESS)))))
+        .startsWith("HTTP/1.1 401");
+  }
+
+  private void poseAsAGateway() throws IOException {
+    String challenge = "0".repeat(32);
+    byte[] reply = untilHungUp(out -> out.writeBytes("coref/1 " + challenge + GUESS));
+    assertThat(reply)
+        .as("its challenge, and no proof")
+        .hasSizeLessThanOrEqualTo(challenge.length());
+  }
+
+  private void listZnodes() throws IOException, InterruptedException {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    String server = address.getHostString() + ":" + address.getPort();
+    try (ZooKeeper client = new ZooKeeper(server, PATIENCE_MILLIS, event -> {}, config)) {
+      assertThatThrownBy(() -> client.getChildren("/", false)).isInstanceOf(KeeperException.class);
+    }
+  }
+
+  private void poseAsAFollower() throws IOException {
+    int followerInfo = 11;
+    int leaderInfo = 17;
+    byte[] reply =
+        untilHungUp(
+            out -> {
+              out.writeInt(followerInfo);
+              out.writeLong(0);
+              out.writeInt(20);
+              out.write(ByteBuffer.allocate(20).putLong(9999).putInt(0x10000).array());
+              out.writeInt(-1);
+            });
+    assertThat(reply.length < Integer.BYTES || ByteBuffer.wrap(reply).getInt() != leaderInfo)
+        .isTrue();
+  }
+
+  /** An open voter keeps the connection of any peer whose id is higher than its own. */
+  private void joinAnElection() throws IOException {
+    String self = "127.0.0.1:1";
+    untilHungUp(
+        out -> {
+          out.writeLong(-65536);
+          out.writeLong(Long.MAX_VALUE - 1);
+          out.writeInt(self.length());
+          out.writeBytes(self);
+          out.writeInt(40);
+          out.write(new byte[40]);
+        });
+  }
+
+  private void readAnEntry() throws IOException {
+    try (Socket socket =
+        send(
+            out -> {
+              out.writeInt(20);
+              out.write(new byte[] {2, BookieProtocol.READENTRY, 0, 0});
+              out.write(new byte[16]);
+            })) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      in.skipNBytes(8);
+      assertThat(in.readInt()).isEqualTo(BookieProtocol.EUA);
+    }
+  }
+
+  /** Whoever deserializes it has run a stranger's code. */
+  private record Payload(String file) implements Serializable {
+    private Object readResolve() {
+      return new File(file).delete();
+    }
+  }
+
+  /** Spark answers a stranger, but only ever with a failure. */
+  private void callSpark() throws IOException {
+    int chunkRequest = 0;
+    int chunkFailure = 2;
+    int rpcRequest = 3;
+    int rpcFailure = 5;
+    int streamRequest = 6;
+    int streamFailure = 8;
+    int oneWayMessage = 9;
+    Path canary = Files.createTempFile("canary", null);
+    ByteArrayOutputStream message = new ByteArrayOutputStream();
+    DataOutputStream header = new DataOutputStream(message);
+    header.write(new byte[2]);
+    header.writeUTF("endpoint-verifier");
+    try (ObjectOutputStream objects = new ObjectOutputStream(message)) {
+      objects.writeObject(new Payload(canary.toString()));
+    }
+    byte[] body = sized(message.toByteArray());
+    byte[] call = ByteBuffer.allocate(Long.BYTES + body.length).putLong(1).put(body).array();
+
+    Attack tellAndThenAsk =
+        out -> {
+          sparkFrame(out, oneWayMessage, body);
+          sparkFrame(out, rpcRequest, call);
+        };
+    String refusal = sparkReply(tellAndThenAsk, rpcFailure);
+    assertThat(Files.deleteIfExists(canary)).as("nothing was deserialized").isTrue();
+    assertThat(refusal).containsPattern("(?i)auth|challenge");
+
+    sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
+    for (String name : List.of("1_0", "/jars/x", "/files/../../secret", "/classes/../node.json")) {
+      sparkReply(
+          out -> sparkFrame(out, streamRequest, sized(name.getBytes(ISO_8859_1))), streamFailure);
+    }
+
+    // Spark waits for the rest of a frame of any length, so it is the stranger who hangs up.
+    Attack endlessFrame =
+        out -> {
+          out.writeLong(1 << 30);
+          out.write(new byte[16 << 10]);
+        };
+    try (Socket socket = send(endlessFrame)) {
+      sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+  }
+
+  private String sparkReply(Attack request, int expectedType) throws IOException {
+    try (Socket socket = send(request)) {
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      byte[] reply = in.readNBytes((int) in.readLong() - Long.BYTES);
+      assertThat((int) reply[0]).as(text(reply)).isEqualTo(expectedType);
+      return text(reply);
+    }
+  }
+
+  private static byte[] sized(byte[] bytes) {
+    return ByteBuffer.allocate(Integer.BYTES + bytes.length)
+        .putInt(bytes.length)
+        .put(bytes)
+        .array();
+  }
+
+  private void browseSpark() throws IOException {
+    for (String line :
+        List.of(
+            "GET /",
+            "GET /json/",
+            "GET /environment/",
+            "GET /logPage/?self&logType=out",
+            "GET /metrics/json/",
+            "GET /api/v1/applications",
+            "GET /static/webui.css",
+            "POST /app/kill/",
+            "POST /v1/submissions/create")) {
+      String request =
+          "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Basic %s\r\nConnection: close\r\n\r\n";
+      assertThat(text(untilHungUp(out -> out.writeBytes(request.formatted(line, GUESS)))))
+          .as(line)
+          .startsWith("HTTP/1.1 401");
+    }
+  }
+
+  private static void sparkFrame(DataOutputStream out, int type, byte[] message)
+      throws IOException {
+    out.writeLong(Long.BYTES + 1 + message.length);
+    out.writeByte(type);
+    out.write(message);
+  }
+
+  private void askForStatus() throws IOException {
+    byte[] reply =
+        untilHungUp(
+            out -> {
+              out.writeUTF("nonce");
+              out.writeUTF(GUESS);
+            });
+    assertThat(reply).isEmpty();
+  }
+
+  /** What the port sent before it closed the connection. Times out if it keeps it open. */
+  private byte[] untilHungUp(Attack request) throws IOException {
+    ByteArrayOutputStream reply = new ByteArrayOutputStream();
+    try (Socket socket = send(request)) {
+      try {
+        socket.getInputStream().transferTo(reply);
+      } catch (SocketException reset) {
+        // It hung up without reading to the end.
+      }
+    }
+    return reply.toByteArray();
+  }
+
+  private Socket send(Attack request) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    request.writeTo(new DataOutputStream(bytes));
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    socket.setSoTimeout(PATIENCE_MILLIS);
+    bytes.writeTo(socket.getOutputStream());
+    return socket;
+  }
+
+  private static String text(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+}

@@ -1,0 +1,320 @@
+package coref.cluster.bookkeeper;
+
+import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
+import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
+import static coref.cluster.config.NodeConfig.COPIES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
+import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
+import org.apache.bookkeeper.client.api.BKException;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * A BookKeeper client. Every entry is fsynced on three bookies before it is confirmed.
+ *
+ * <p>No ledger is ever opened with BookKeeper's recovery, which ends a ledger where one bookie says
+ * "no such entry", as a bookie with an old disk would. A blob's writer closes it, and a stream's
+ * length is kept in ZooKeeper: see {@link StreamPositions}.
+ */
+public final class LedgerClient implements AutoCloseable {
+  /** Takes a ledger's entries in order. */
+  public interface EntryConsumer {
+    void accept(byte[] entry) throws IOException;
+  }
+
+  /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
+  public static final String METADATA_URI = "zk+null://unused" + ROOT;
+
+  private static final int DELETE_AT_ONCE = 128;
+  private static final byte[] NO_PASSWORD = new byte[0];
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final int READ_AT_ONCE = 8;
+
+  /** A request to ZooKeeper outlasts the loss of its leader. */
+  private static final Duration ELECTION = Duration.ofSeconds(9);
+
+  private final RenewingZooKeeper zooKeeper;
+  private final BookKeeper client;
+
+  private LedgerClient(RenewingZooKeeper zooKeeper, BookKeeper client) {
+    this.zooKeeper = zooKeeper;
+    this.client = client;
+  }
+
+  /** Fails within seconds if ZooKeeper is out of reach, and so do its calls later. */
+  public static LedgerClient connect(NodeConfig node) throws IOException {
+    return connect(node, ELECTION);
+  }
+
+  /** With requests to ZooKeeper repeated for this long. */
+  public static LedgerClient connect(NodeConfig node, Duration patience) throws IOException {
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, patience);
+    try {
+      return ZooKeeperClients.call(
+          () -> {
+            zooKeeper.connect();
+            for (String path :
+                List.of(
+                    ROOT,
+                    BOOKIES,
+                    BOOKIES + "/readonly",
+                    "/coref",
+                    StreamPositions.ROOT,
+                    LedgerInventory.REFILLING,
+                    UnreadableLedgerDetector.REPORTS)) {
+              createIfAbsent(zooKeeper, path, new byte[0]);
+            }
+            createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
+            return new LedgerClient(
+                zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());
+          });
+    } catch (IOException | RuntimeException e) {
+      closeQuietly(zooKeeper);
+      throw e;
+    }
+  }
+
+  public static void createIfAbsent(ZooKeeper zooKeeper, String path, byte[] data)
+      throws KeeperException, InterruptedException {
+    try {
+      if (zooKeeper.exists(path, false) == null) {
+        zooKeeper.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      }
+    } catch (KeeperException.NodeExistsException e) {
+      // Another node was quicker.
+    }
+  }
+
+  public static ClientConfiguration settings() {
+    ClientConfiguration settings = new ClientConfiguration();
+    settings.setMetadataServiceUri(METADATA_URI);
+    settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
+    settings.setEnableBookieAddressTracking(false).setBookieAddressResolverEnabled(false);
+    settings.setEnsemblePlacementPolicy(ShardAwareEnsemblePolicy.class);
+    settings.setNumIOThreads(1).setNumWorkerThreads(1);
+    // A silent bookie is replaced after two to three seconds, and avoided for a while.
+    settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
+    settings.setClientConnectTimeoutMillis(2_000).setReadEntryTimeout(5);
+    // Else a connection outlives a split, and then stalls for as long again while TCP backs off.
+    settings.setTcpUserTimeoutMillis(3_000);
+    settings.enableBookieHealthCheck().setBookieHealthCheckInterval(1, SECONDS);
+    settings.setBookieErrorThresholdPerInterval(1).setBookieQuarantineTime(10, SECONDS);
+    settings.setFirstSpeculativeReadTimeout(400).setMaxSpeculativeReadTimeout(1_000);
+    settings.setReorderReadSequenceEnabled(true);
+    return settings;
+  }
+
+  /** From now on, new and rebuilt copies of a shard's segments go to these nodes if they can. */
+  public void prefer(IntFunction<List<NodeAddress>> serversOfShard) {
+    ((ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy()).prefer(serversOfShard);
+  }
+
+  public CompletableFuture<WriteAdvHandle> create(
+      long id, Map<String, byte[]> metadata, EnumSet<WriteFlag> flags) {
+    return client
+        .newCreateLedgerOp()
+        .withEnsembleSize(COPIES)
+        .withWriteQuorumSize(COPIES)
+        .withAckQuorumSize(COPIES)
+        .withDigestType(DigestType.CRC32C)
+        .withPassword(NO_PASSWORD)
+        .withCustomMetadata(metadata)
+        .withWriteFlags(flags)
+        .makeAdv()
+        .withLedgerId(id)
+        .execute();
+  }
+
+  /** Opens a ledger that the caller knows to be there, though this session's voter may lag. */
+  public ReadHandle open(long id) throws IOException {
+    LedgerZnodes.sync(zooKeeper);
+    try {
+      return await(
+          client
+              .newOpenLedgerOp()
+              .withLedgerId(id)
+              .withRecovery(false)
+              .withDigestType(DigestType.CRC32C)
+              .withPassword(NO_PASSWORD)
+              .execute());
+    } catch (IOException e) {
+      UnreadableLedgerDetector.report(zooKeeper, id, 0);
+      throw e;
+    }
+  }
+
+  /** Reads entries that are known to be written, each from any bookie that has it intact. */
+  public void read(ReadHandle ledger, long first, long end, EntryConsumer consumer)
+      throws IOException {
+    read(ledger, LongStream.range(first, end).toArray(), consumer);
+  }
+
+  /** The same for entries that need not be consecutive. */
+  public void read(ReadHandle ledger, long[] entries, EntryConsumer consumer) throws IOException {
+    Deque<CompletableFuture<byte[]>> reading = new ArrayDeque<>();
+    int asked = 0;
+    for (long entry : entries) {
+      while (asked < entries.length && reading.size() < READ_AT_ONCE) {
+        long next = entries[asked++];
+        reading.add(ledger.readUnconfirmedAsync(next, next).thenApply(LedgerClient::bytesOfOnly));
+      }
+      consumer.accept(awaitOrReport(reading.remove(), ledger, entry));
+    }
+  }
+
+  private static byte[] bytesOfOnly(LedgerEntries entries) {
+    try (entries) {
+      return entries.iterator().next().getEntryBytes();
+    }
+  }
+
+  private byte[] awaitOrReport(CompletableFuture<byte[]> read, ReadHandle ledger, long entry)
+      throws IOException {
+    try {
+      return await(read);
+    } catch (IOException e) {
+      UnreadableLedgerDetector.report(zooKeeper, ledger.getId(), entry);
+      throw e;
+    }
+  }
+
+  public List<Long> list() throws IOException {
+    return LedgerZnodes.listAll(zooKeeper);
+  }
+
+  public List<Long> listStreams() throws IOException {
+    return LedgerZnodes.list(zooKeeper, List.of(LedgerIds.STREAMS));
+  }
+
+  /** Passes over those that are gone already. */
+  public void delete(List<Long> ids) throws IOException {
+    for (List<Long> some : Lists.partition(ids, DELETE_AT_ONCE)) {
+      for (var deleted :
+          some.stream().map(id -> client.newDeleteLedgerOp().withLedgerId(id).execute()).toList()) {
+        try {
+          await(deleted);
+        } catch (IOException e) {
+          if (!isNoSuchLedger(e)) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  /** Closes a stream's ledger where its znode says. An unfinished blob is left to its writer. */
+  public Optional<LedgerMetadata> closed(LedgerMetadata ledger) throws IOException {
+    long id = ledger.getLedgerId();
+    if (ledger.isClosed() || !LedgerIds.isStream(id)) {
+      return Optional.of(ledger).filter(LedgerMetadata::isClosed);
+    }
+    Optional<StreamPositions.StreamState> sealed = streams().seal(id);
+    if (sealed.isEmpty()) {
+      return Optional.empty();
+    }
+    LedgerManager metadata = client.getLedgerManager();
+    Versioned<LedgerMetadata> open = await(metadata.readLedgerMetadata(id));
+    if (open.getValue().isClosed()) {
+      return Optional.of(open.getValue());
+    }
+    // Entries before the last ensemble were confirmed, even if they were never acknowledged.
+    long entries =
+        Math.max(sealed.get().position().entries(), open.getValue().getAllEnsembles().lastKey());
+    LedgerMetadata closed =
+        LedgerMetadataBuilder.from(open.getValue())
+            .withClosedState()
+            .withLastEntryId(entries - 1)
+            .withLength(0)
+            .build();
+    return Optional.of(
+        await(metadata.writeLedgerMetadata(id, closed, open.getVersion())).getValue());
+  }
+
+  static boolean isNoSuchLedger(IOException failure) {
+    return failure.getCause() instanceof BKException cause
+        && cause.getCode() == BKException.Code.NoSuchLedgerExistsOnMetadataServerException;
+  }
+
+  public StreamPositions streams() {
+    return new StreamPositions(zooKeeper);
+  }
+
+  public BookKeeper client() {
+    return client;
+  }
+
+  public ZooKeeper zooKeeper() {
+    return zooKeeper;
+  }
+
+  public static <T> T await(Future<T> future) throws IOException {
+    return await(future, PATIENCE);
+  }
+
+  public static <T> T await(Future<T> future, Duration limit) throws IOException {
+    try {
+      return future.get(limit.toMillis(), MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause().getMessage(), e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("The cluster's storage did not answer in time", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for the cluster's storage");
+    }
+  }
+
+  @Override
+  public void close() {
+    closeQuietly(client);
+    closeQuietly(zooKeeper);
+  }
+
+  private static void closeQuietly(AutoCloseable closeable) {
+    try {
+      closeable.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (Exception e) {
+      // Nothing is lost: what was confirmed is on the bookies.
+    }
+  }
+}

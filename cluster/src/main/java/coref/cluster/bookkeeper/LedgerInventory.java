@@ -1,0 +1,154 @@
+package coref.cluster.bookkeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Sets;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodePort;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.client.api.BKException.Code;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.discover.RegistrationClient;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
+
+/** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
+public final class LedgerInventory {
+  static final String REFILLING = "/coref/refilling";
+
+  private static final long PING_MILLIS = 1_000;
+
+  private final LedgerClient ledgers;
+
+  public LedgerInventory(LedgerClient ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  /** How many ledgers count on this node for a copy. */
+  public long on(NodeAddress node) throws IOException {
+    return needed().stream().filter(it -> bookiesOf(it).contains(Bookies.id(node))).count();
+  }
+
+  /** The nodes of those bookies that have not yet checked that they lack nothing. */
+  public List<NodeAddress> refilling(Set<BookieId> bookies) throws IOException {
+    return ZooKeeperClients.call(() -> ledgers.zooKeeper().getChildren(REFILLING, false)).stream()
+        .map(NodeAddress::parse)
+        .filter(node -> bookies.contains(Bookies.id(node)))
+        .toList();
+  }
+
+  /** The bookies that answer now. A dead one stays registered for some seconds. */
+  public Set<BookieId> answering() throws IOException {
+    Set<BookieId> answered = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    for (BookieId bookie : bookiesUp()) {
+      CompletableFuture<Integer> answer = new CompletableFuture<>();
+      ledgers
+          .client()
+          .getClientCtx()
+          .getBookieClient()
+          .getBookieInfo(
+              bookie, /* requested= */ 0, (code, info, context) -> answer.complete(code), null);
+      asked.add(
+          answer
+              .completeOnTimeout(Code.TimeoutException, PING_MILLIS, MILLISECONDS)
+              .thenApply(code -> code == Code.OK && answered.add(bookie)));
+    }
+    LedgerClient.await(CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new)));
+    return answered;
+  }
+
+  public void setRefilling(NodeAddress node, boolean refilling) throws IOException {
+    String znode = REFILLING + "/" + node;
+    ZooKeeperClients.call(
+        () -> {
+          if (refilling) {
+            LedgerClient.createIfAbsent(ledgers.zooKeeper(), znode, new byte[0]);
+          } else if (ledgers.zooKeeper().exists(znode, false) != null) {
+            ledgers.zooKeeper().delete(znode, -1);
+          }
+          return null;
+        });
+  }
+
+  /** How many ledgers count on a bookie other than these. */
+  public long shortOfCopies(Set<BookieId> up) throws IOException {
+    return needed().stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count();
+  }
+
+  /** Whether this node's bookie takes new entries. */
+  public boolean writable(NodeAddress node) throws IOException {
+    return LedgerClient.await(writable()).contains(Bookies.id(node));
+  }
+
+  public CompletableFuture<Set<BookieId>> writable() {
+    return registry().getWritableBookies().thenApply(Versioned::getValue);
+  }
+
+  public Set<BookieId> bookiesUp() throws IOException {
+    Set<BookieId> up = new HashSet<>(LedgerClient.await(writable()));
+    up.addAll(LedgerClient.await(registry().getReadOnlyBookies()).getValue());
+    return up;
+  }
+
+  /** A view of {@link #bookiesUp} that may lag. The client watches them anyway, so it is free. */
+  public Supplier<Set<BookieId>> watchBookiesUp() {
+    AtomicReference<Set<BookieId>> writable = new AtomicReference<>(Set.of());
+    AtomicReference<Set<BookieId>> readOnly = new AtomicReference<>(Set.of());
+    var unused = registry().watchWritableBookies(now -> writable.set(Set.copyOf(now.getValue())));
+    unused = registry().watchReadOnlyBookies(now -> readOnly.set(Set.copyOf(now.getValue())));
+    return () -> Sets.union(writable.get(), readOnly.get());
+  }
+
+  /** All but the empty ones, and unfinished blobs. */
+  private List<LedgerMetadata> needed() throws IOException {
+    List<Long> ids = ledgers.list();
+    Set<Long> streams =
+        ledgers.streams().all().stream()
+            .filter(stream -> stream.position().entries() > 0)
+            .map(StreamPositions.StreamState::id)
+            .collect(Collectors.toSet());
+    return describe(ids).stream()
+        .filter(
+            ledger ->
+                LedgerIds.isStream(ledger.getLedgerId())
+                    ? streams.contains(ledger.getLedgerId())
+                    : ledger.isClosed() && ledger.getLastEntryId() >= 0)
+        .toList();
+  }
+
+  /** The metadata of those that still exist. */
+  public List<LedgerMetadata> describe(List<Long> ids) throws IOException {
+    return LedgerZnodes.describe(ledgers.zooKeeper(), ids);
+  }
+
+  public static NodeAddress nodeOf(BookieId bookie) {
+    String id = bookie.getId();
+    int colon = id.lastIndexOf(':');
+    int port = Integer.parseInt(id.substring(colon + 1));
+    return new NodeAddress(id.substring(0, colon), port - NodePort.BOOKIE.ordinal());
+  }
+
+  public static Set<BookieId> bookiesOf(LedgerMetadata ledger) {
+    Set<BookieId> bookies = new HashSet<>();
+    ledger.getAllEnsembles().values().forEach(bookies::addAll);
+    return bookies;
+  }
+
+  private RegistrationClient registry() {
+    return ledgers.client().getMetadataClientDriver().getRegistrationClient();
+  }
+}

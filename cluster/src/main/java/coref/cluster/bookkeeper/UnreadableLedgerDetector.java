@@ -1,0 +1,257 @@
+package coref.cluster.bookkeeper;
+
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.patches.bookkeeper.RawEntryReader;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.Storage.UnreadableData;
+import coref.store.log.Cut;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Finds the ledgers of which no copy can be read. Whoever fails to read an entry, a task, a server
+ * or a refilling bookie, reports that in a znode. The distributor checks each report by asking the
+ * entry's bookies itself, so a healthy cluster pays one listing of an empty folder.
+ */
+public final class UnreadableLedgerDetector {
+  static final String REPORTS = "/coref/unreadable";
+
+  /** A failed read of this entry, or of one of the next {@link LedgerClient#READ_AT_ONCE}. */
+  private record ReadFailure(long ledger, long entry) {
+    static ReadFailure parse(String name) {
+      String[] parts = name.split("-", -1);
+      return new ReadFailure(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+    }
+
+    String znode() {
+      return REPORTS + "/" + ledger + "-" + entry;
+    }
+  }
+
+  /** The entries from {@code first} up to, but not including, {@code end}. */
+  private record EntryRange(long first, long end) {}
+
+  /**
+   * An intact copy of an entry, or else the nodes that may have one. A node whose disk fails the
+   * read counts as down: the error may pass, and only the operator can say that it will not.
+   */
+  private record EntryLookup(Optional<byte[]> stored, List<String> downNodes) {}
+
+  private final LedgerClient ledgers;
+
+  /** The unreadable ledgers, when their bookies' other ledgers were last tried. */
+  private Set<Long> surveyed = Set.of();
+
+  public UnreadableLedgerDetector(LedgerClient ledgers) {
+    this.ledgers = ledgers;
+  }
+
+  /** Does not wait, and may fail unnoticed: the next failed read reports it again. */
+  public static void report(ZooKeeper zooKeeper, long ledger, long entry) {
+    String znode = new ReadFailure(ledger, entry).znode();
+    zooKeeper.exists(
+        znode,
+        false,
+        (code, path, context, stat) -> {
+          if (stat == null) {
+            zooKeeper.create(
+                znode, new byte[0], OPEN_ACL_UNSAFE, PERSISTENT, (a, b, c, d) -> {}, null);
+          }
+        },
+        null);
+  }
+
+  public boolean anyReported() throws IOException {
+    return !reports().isEmpty();
+  }
+
+  private List<ReadFailure> reports() throws IOException {
+    return ZooKeeperClients.call(() -> ledgers.zooKeeper().getChildren(REPORTS, false)).stream()
+        .map(ReadFailure::parse)
+        .toList();
+  }
+
+  /**
+   * Those of the blobs, and of the streams between the two cuts, that cannot be read. Fails if a
+   * bookie that is registered does not answer, since it is not yet known to be down.
+   */
+  public List<UnreadableData> find(Set<Long> blobs, Cut published, Cut cut) throws IOException {
+    Map<Long, EntryRange> needed = new HashMap<>();
+    blobs.forEach(blob -> needed.put(blob, new EntryRange(0, Long.MAX_VALUE)));
+    cut.streams()
+        .forEach(
+            (stream, to) -> {
+              if (to.entries() > published.of(stream).entries()) {
+                needed.put(stream, new EntryRange(published.of(stream).entries(), to.entries()));
+              }
+            });
+    CheckRound probe = new CheckRound(needed);
+    probe.check(reports());
+    if (!surveyed.containsAll(probe.found.keySet())) {
+      probe.survey();
+    }
+    surveyed = Set.copyOf(probe.found.keySet());
+    return List.copyOf(probe.found.values());
+  }
+
+  /**
+   * Reads the entries that some bookie has intact, and passes over the others. If one of those may
+   * be on a node that is down and not known to be gone, it reports the entry and fails.
+   */
+  public void readSurvivors(
+      long id, long first, long end, List<String> goneNodes, LedgerClient.EntryConsumer consumer)
+      throws IOException {
+    LedgerZnodes.sync(ledgers.zooKeeper());
+    Set<BookieId> up = new LedgerInventory(ledgers).bookiesUp();
+    for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(List.of(id))) {
+      for (long entry = first; entry < end; entry++) {
+        EntryLookup lookup = read(ledger, entry, up);
+        if (lookup.stored.isPresent()) {
+          consumer.accept(RawEntryReader.payloadOf(lookup.stored.get()));
+          continue;
+        }
+        List<String> down = lookup.downNodes;
+        if (!goneNodes.containsAll(down)) {
+          report(ledgers.zooKeeper(), id, entry);
+          throw new IOException(
+              "Entry %d of ledger %d may survive on the nodes %s, which are down"
+                  .formatted(entry, id, down));
+        }
+      }
+    }
+  }
+
+  private EntryLookup read(LedgerMetadata ledger, long entry, Set<BookieId> up) throws IOException {
+    RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
+    List<String> down = new ArrayList<>();
+    IOException silence = null;
+    for (BookieId bookie : ledger.getEnsembleAt(entry)) {
+      String node = LedgerInventory.nodeOf(bookie).toString();
+      if (!up.contains(bookie)) {
+        down.add(node);
+        continue;
+      }
+      try {
+        Optional<byte[]> stored = LedgerClient.await(entries.read(bookie, entry));
+        if (stored.isPresent()) {
+          return new EntryLookup(stored, List.of());
+        }
+      } catch (IOException e) {
+        if (RawEntryReader.isDiskError(e)) {
+          down.add(node);
+        } else {
+          silence = new IOException("The bookie %s does not answer".formatted(bookie), e);
+        }
+      }
+    }
+    if (silence != null) {
+      throw silence;
+    }
+    return new EntryLookup(Optional.empty(), down);
+  }
+
+  /** One round of checks. */
+  private final class CheckRound {
+    private final Map<Long, EntryRange> needed;
+    private final Set<BookieId> up;
+    private final Map<Long, UnreadableData> found = new TreeMap<>();
+
+    /** Those that are down, or have been seen to lack an entry. */
+    private final Set<BookieId> failing = new HashSet<>();
+
+    CheckRound(Map<Long, EntryRange> needed) throws IOException {
+      LedgerZnodes.sync(ledgers.zooKeeper());
+      this.needed = needed;
+      this.up = new LedgerInventory(ledgers).bookiesUp();
+    }
+
+    /** A report on a ledger that is not needed stays while the ledger does, or it would return. */
+    void check(List<ReadFailure> reports) throws IOException {
+      Map<Long, LedgerMetadata> existing = new HashMap<>();
+      new LedgerInventory(ledgers)
+          .describe(reports.stream().map(ReadFailure::ledger).distinct().toList())
+          .forEach(ledger -> existing.put(ledger.getLedgerId(), ledger));
+      for (ReadFailure report : reports) {
+        long id = report.ledger;
+        boolean stands;
+        if (!needed.containsKey(id)) {
+          stands = existing.containsKey(id);
+        } else if (existing.containsKey(id)) {
+          stands = lacks(existing.get(id), report.entry, LedgerClient.READ_AT_ONCE);
+        } else {
+          found.put(id, new UnreadableData(id, LedgerIds.isStream(id), List.of()));
+          stands = true;
+        }
+        if (!stands) {
+          ledgers.zooKeeper().delete(report.znode(), -1, (code, path, context) -> {}, null);
+        }
+      }
+    }
+
+    /** A reader stops at its first failure, so most of what three bookies held is unreported. */
+    void survey() throws IOException {
+      List<Long> ids = new ArrayList<>(needed.keySet());
+      ids.removeAll(found.keySet());
+      for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(ids)) {
+        if (ledger.getAllEnsembles().values().stream().anyMatch(this::areFailing)) {
+          EntryRange range = rangeOf(ledger);
+          for (long entry : Stream.of(range.first, range.end - 1).distinct().toList()) {
+            if (lacks(ledger, entry, 1)) {
+              report(ledgers.zooKeeper(), ledger.getLedgerId(), entry);
+              break;
+            }
+          }
+        }
+      }
+    }
+
+    private boolean areFailing(List<BookieId> ensemble) {
+      return ensemble.stream().allMatch(it -> failing.contains(it) || !up.contains(it));
+    }
+
+    private EntryRange rangeOf(LedgerMetadata ledger) {
+      long id = ledger.getLedgerId();
+      return LedgerIds.isStream(id)
+          ? needed.get(id)
+          : new EntryRange(0, ledger.getLastEntryId() + 1);
+    }
+
+    /** Whether one of so many needed entries, from about this one on, has no readable copy. */
+    private boolean lacks(LedgerMetadata ledger, long from, int entries) throws IOException {
+      long id = ledger.getLedgerId();
+      EntryRange range = rangeOf(ledger);
+      long first = Math.max(from, range.first);
+      for (long entry = first; entry < Math.min(first + entries, range.end); entry++) {
+        EntryLookup lookup = read(ledger, entry, up);
+        if (lookup.stored.isEmpty()) {
+          failing.addAll(ledger.getEnsembleAt(entry));
+          Stream<String> down = lookup.downNodes.stream();
+          List<String> earlier = found.containsKey(id) ? found.get(id).downNodes() : List.of();
+          found.put(
+              id,
+              new UnreadableData(
+                  id,
+                  LedgerIds.isStream(id),
+                  Stream.concat(earlier.stream(), down).distinct().sorted().toList()));
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

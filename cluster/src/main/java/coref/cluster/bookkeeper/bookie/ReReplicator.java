@@ -1,0 +1,138 @@
+package coref.cluster.bookkeeper.bookie;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.FailureDetector;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.client.BookKeeperAdmin;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.net.BookieId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has BookKeeper copy this bookie's ledgers away from bookies that are lost or draining.
+ *
+ * <p>BookKeeper's auto-recovery would do so too, but it first recovers open ledgers, which believes
+ * a bookie with an old disk: see {@link LedgerClient}.
+ */
+final class ReReplicator {
+  private static final Logger LOG = LoggerFactory.getLogger(ReReplicator.class);
+
+  /** So many blobs in a row end a step: the others have no room, or are down. */
+  private static final int MOST_FAILURES = 8;
+
+  /** Each blob that is refused has been sent in full, so the next steps are left out. */
+  private static final int STEPS_OF_REST = 7;
+
+  private final LedgerClient ledgers;
+  private final LocalBookie bookie;
+  private final LedgerInventory census;
+  private final Supplier<Set<BookieId>> bookiesUp;
+  private final BookKeeperAdmin admin;
+  private final FailureDetector<BookieId> absences;
+
+  /** Every bookie that was ever up, or named by one of this bookie's ledgers. */
+  private final Set<BookieId> known = new HashSet<>();
+
+  /** The leaving bookies that none of its ledgers named when last checked; null to check again. */
+  private Set<BookieId> clearOf;
+
+  private int resting;
+
+  ReReplicator(LedgerClient ledgers, LocalBookie bookie, Duration lostAfter) {
+    this.ledgers = ledgers;
+    this.bookie = bookie;
+    this.census = new LedgerInventory(ledgers);
+    this.bookiesUp = census.watchBookiesUp();
+    this.admin = new BookKeeperAdmin(ledgers.client(), LedgerClient.settings());
+    this.absences = new FailureDetector<>(lostAfter);
+  }
+
+  void checkAllAgain() {
+    clearOf = null;
+  }
+
+  void step(Set<BookieId> draining) throws IOException {
+    Set<BookieId> up = bookiesUp.get();
+    known.addAll(up);
+    Set<BookieId> leaving = new HashSet<>(draining);
+    leaving.addAll(absences.tooLong(known.stream().filter(it -> !up.contains(it)).toList()));
+    if (resting > 0) {
+      resting--;
+      return;
+    }
+    long staying = up.stream().filter(it -> !leaving.contains(it)).count();
+    if (!leaving.equals(clearOf) && staying >= NodeConfig.COPIES && up.equals(census.bookiesUp())) {
+      clearOf = null;
+      if (rebuild(up, leaving)) {
+        clearOf = leaving;
+      }
+    }
+  }
+
+  /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */
+  private boolean rebuild(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
+    boolean clear = true;
+    int rebuilt = 0;
+    int failures = 0;
+    List<LedgerMetadata> mine = new ArrayList<>(census.describe(bookie.ledgers()));
+    Collections.shuffle(mine);
+    mine.sort(Comparator.comparing(ledger -> !LedgerIds.isStream(ledger.getLedgerId())));
+    for (LedgerMetadata ledger : mine) {
+      Set<BookieId> replaced = LedgerInventory.bookiesOf(ledger);
+      known.addAll(replaced);
+      if (replaced.contains(bookie.id())) {
+        replaced.retainAll(leaving);
+        clear &= replaced.isEmpty();
+        if (!replaced.isEmpty() && inChargeOf(ledger, up) && failures < MOST_FAILURES) {
+          boolean done = rebuild(ledger, replaced);
+          rebuilt += done ? 1 : 0;
+          failures = done || LedgerIds.isStream(ledger.getLedgerId()) ? 0 : failures + 1;
+        }
+      }
+    }
+    resting = failures == MOST_FAILURES ? STEPS_OF_REST : 0;
+    if (rebuilt > 0) {
+      LOG.info("Rebuilt the copies of {} ledgers that were on {}", rebuilt, leaving);
+    }
+    return clear;
+  }
+
+  private boolean rebuild(LedgerMetadata ledger, Set<BookieId> replaced) {
+    long id = ledger.getLedgerId();
+    try {
+      return ledgers.closed(ledger).isPresent()
+          && ZooKeeperClients.call(
+              () -> {
+                admin.recoverBookieData(
+                    id, replaced, /* dryrun= */ false, /* skipOpenLedgers= */ true);
+                return true;
+              });
+    } catch (IOException e) {
+      LOG.warn("Could not rebuild ledger {}: {}", id, e.toString());
+      return false;
+    }
+  }
+
+  /** The first of a ledger's bookies that is up. Ensembles are random, so the work is spread. */
+  private boolean inChargeOf(LedgerMetadata ledger, Set<BookieId> up) {
+    return ledger.getAllEnsembles().values().stream()
+        .flatMap(List::stream)
+        .filter(up::contains)
+        .findFirst()
+        .equals(Optional.of(bookie.id()));
+  }
+}

@@ -1,0 +1,109 @@
+package coref.cluster.bookkeeper.bookie;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.MembershipCache;
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.apache.bookkeeper.bookie.StateManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps three copies of the ledgers of one bookie: by {@link ReplicaRepair} and {@link
+ * ReReplicator}.
+ */
+final class ReplicaMaintainer implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintainer.class);
+  private static final long STEP_MILLIS = 2_000;
+
+  /** Both act on events. This is for any that they missed. */
+  private static final long AUDIT_EVERY_NANOS = MINUTES.toNanos(10);
+
+  /** Every entry is read at the start, and then once a day. */
+  private static final int AUDITS_PER_SCRUB = 144;
+
+  private final NodeConfig node;
+  private final LedgerInventory census;
+  private final LocalBookie bookie;
+  private final MembershipCache membership;
+  private final ReplicaRepair refill;
+  private final ReReplicator rebuild;
+  private long auditAtNanos = System.nanoTime();
+  private long audits;
+  private boolean refilled;
+  private boolean draining;
+
+  ReplicaMaintainer(
+      NodeConfig node, LedgerClient ledgers, LocalBookie bookie, MembershipCache membership) {
+    this.node = node;
+    this.census = new LedgerInventory(ledgers);
+    this.bookie = bookie;
+    this.membership = membership;
+    this.refill = new ReplicaRepair(ledgers, bookie);
+    this.rebuild = new ReReplicator(ledgers, bookie, node.lostAfter());
+  }
+
+  /** Returns when the bookie should be started again. */
+  @Override
+  public void run() {
+    try {
+      while (!refill.cachesDamage()) {
+        try {
+          step(membership.get());
+        } catch (IOException e) {
+          LOG.warn("Could not check the copies: {}", e.toString());
+        }
+        Thread.sleep(STEP_MILLIS);
+      }
+      LOG.error("Restarting, to rid the read cache of corrupt entries");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void step(ClusterMembers members) throws IOException {
+    setDraining(members.get(node.id()).filter(ClusterMember::draining).isPresent());
+    if (System.nanoTime() - auditAtNanos >= 0) {
+      refill.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
+      audits++;
+      rebuild.checkAllAgain();
+      // At random, or all nodes that started together would ask ZooKeeper together.
+      auditAtNanos =
+          System.nanoTime()
+              + AUDIT_EVERY_NANOS / 2
+              + ThreadLocalRandom.current().nextLong(AUDIT_EVERY_NANOS);
+    }
+    if (refill.step() > 0) {
+      rebuild.checkAllAgain();
+    }
+    if (!refilled && refill.complete() && !refill.cachesDamage()) {
+      census.setRefilling(node.address(), false);
+      refilled = true;
+      LOG.info("This bookie has every entry that it should");
+    }
+    rebuild.step(
+        members.all().stream()
+            .filter(ClusterMember::draining)
+            .map(member -> Bookies.id(member.address()))
+            .collect(Collectors.toSet()));
+  }
+
+  /** A draining bookie is read-only, so that no new ledger is placed on it. */
+  private void setDraining(boolean asked) throws IOException {
+    StateManager state = bookie.server().getBookie().getStateManager();
+    if (asked && !state.isReadOnly()) {
+      LedgerClient.await(state.transitionToReadOnlyMode(true));
+    } else if (!asked && draining) {
+      LedgerClient.await(state.transitionToWritableMode(true));
+    }
+    draining = asked;
+  }
+}

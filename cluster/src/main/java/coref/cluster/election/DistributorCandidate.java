@@ -1,0 +1,64 @@
+package coref.cluster.election;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.placement.SegmentLoadClient;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process that stands for distributor. It holds a ZooKeeper session and nothing else, until it is
+ * next in line: then it becomes the {@link StandbyDistributor}. It serves one {@link
+ * DistributorTerm} and exits, and the supervisor starts the next candidate.
+ */
+public final class DistributorCandidate {
+  private static final Logger LOG = LoggerFactory.getLogger(DistributorCandidate.class);
+
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(1);
+
+  /** Reaches the shard servers, whose protocol belongs to the module above. */
+  public interface ShardServerConnector {
+    SegmentLoadClient connect(MembershipCache members) throws IOException;
+  }
+
+  private DistributorCandidate() {}
+
+  /** Never returns. */
+  public static void stand(NodeConfig node, ShardServerConnector servers) throws IOException {
+    CuratorFramework curator = ZooKeeperClients.connect(node);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> exit(curator)));
+    try {
+      curator.blockUntilConnected();
+      DistributorElection election =
+          new DistributorElection(
+              curator,
+              node.id(),
+              () -> {
+                LOG.warn("Deposed");
+                exit(curator);
+              });
+      election.awaitNextInLine();
+      StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
+      LOG.info("Ready to lead");
+      String leaderZnode = election.win();
+      LOG.info("Elected as {}", leaderZnode);
+      new DistributorTerm(node, curator, leaderZnode, standby).serve();
+    } catch (Exception | Error e) {
+      LOG.error("Resigning", e);
+    }
+    exit(curator);
+  }
+
+  /** Ends the session if ZooKeeper is in reach, so that the next leader need not wait it out. */
+  private static void exit(CuratorFramework curator) {
+    Thread closing = new Thread(curator::close);
+    closing.start();
+    Uninterruptibles.joinUninterruptibly(closing, CLOSE_LIMIT);
+    Runtime.getRuntime().halt(0);
+  }
+}

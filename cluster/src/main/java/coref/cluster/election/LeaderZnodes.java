@@ -1,0 +1,47 @@
+package coref.cluster.election;
+
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.zookeeper.CreateMode;
+
+/** The znodes in which a leader speaks. They go with its session, and no deposed one can post. */
+final class LeaderZnodes {
+  private final CuratorFramework curator;
+  private final String leaderZnode;
+  private final Map<String, byte[]> posted = new HashMap<>();
+
+  LeaderZnodes(CuratorFramework curator, String leaderZnode) {
+    this.curator = curator;
+    this.leaderZnode = leaderZnode;
+  }
+
+  /** Replaces any notice at the path, a former leader's too. Does nothing if it is the same. */
+  void post(String path, byte[] notice) throws IOException {
+    if (Arrays.equals(posted.get(path), notice)) {
+      return;
+    }
+    ZooKeeperClients.call(
+        () -> {
+          List<CuratorOp> steps = new ArrayList<>();
+          steps.add(curator.transactionOp().check().forPath(leaderZnode));
+          if (curator.checkExists().forPath(path) != null) {
+            steps.add(curator.transactionOp().delete().forPath(path));
+          }
+          steps.add(
+              curator
+                  .transactionOp()
+                  .create()
+                  .withMode(CreateMode.EPHEMERAL)
+                  .forPath(path, notice));
+          return curator.transaction().forOperations(steps);
+        });
+    posted.put(path, notice);
+  }
+}

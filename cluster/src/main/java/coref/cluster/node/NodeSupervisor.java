@@ -1,0 +1,152 @@
+package coref.cluster.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
+import coref.cluster.bookkeeper.bookie.BookieMain;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.DurableFiles;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.config.StatusPort;
+import coref.cluster.process.ChildProcess;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.JvmOptions;
+import coref.cluster.voter.VoterMain;
+import coref.cluster.zookeeper.NodeRegistration;
+import coref.cluster.zookeeper.NodeStatus;
+import coref.model.mentions.BadInputException;
+import coref.store.snapshot.FormatVersions;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The supervisor: it makes the node a member of the cluster, and keeps its children running.
+ *
+ * <p>Every process here is made to be killed. Stopping a node in good order only saves its peers
+ * the wait for a timeout.
+ */
+public final class NodeSupervisor {
+  private static final long TEND_EVERY_MILLIS = 200;
+
+  private final NodeConfig config;
+  private final NodeRegistration registration;
+  private final List<ChildProcess> children = new ArrayList<>();
+  private final CountDownLatch stopping = new CountDownLatch(1);
+  private final CountDownLatch stopped = new CountDownLatch(1);
+
+  private NodeSupervisor(NodeConfig config, List<ChildSpec> roles) throws IOException {
+    this.config = config;
+    this.registration = new NodeRegistration(config);
+    children.add(new ChildProcess(config, VoterMain.child(config, registration::isVoter)));
+    children.add(new ChildProcess(config, BookieMain.child()));
+    roles.forEach(role -> children.add(new ChildProcess(config, role)));
+  }
+
+  /**
+   * Runs a voter if need be, a bookie and the given roles, until this JVM is told to end.
+   *
+   * @param roles called once logging is set up: their classes have loggers
+   */
+  public static void run(NodeConfig config, Function<NodeConfig, List<ChildSpec>> roles)
+      throws IOException, InterruptedException {
+    ClusterSecret secret = config.secret();
+    Files.createDirectories(Path.of(config.dir()));
+    try (FileChannel lock = FileChannel.open(config.path("lock"), CREATE, WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new BadInputException(
+            "Another node is running in %s. Stop it, or give this one its own --dir."
+                .formatted(config.dir()));
+      }
+      JvmOptions.logLikeChild(config, "node");
+      claimFormat(config.path("format"));
+      leadProcessGroup();
+      config.save();
+      NodeSupervisor node = new NodeSupervisor(config, roles.apply(config));
+      try (StatusPort unused =
+          new StatusPort(config.address().socket(NodePort.SUPERVISOR), secret, node::status)) {
+        node.supervise();
+      }
+    }
+  }
+
+  /** Keeps an older build off the node's data, before its voter or bookie can touch any of it. */
+  private static void claimFormat(Path file) throws IOException {
+    ObjectMapper json =
+        new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    if (Files.exists(file)) {
+      try {
+        json.readValue(file.toFile(), FormatVersions.class).requireReadable();
+      } catch (JacksonException damaged) {
+        // The manifests name their format too, so a damaged file need not keep the node down.
+        LoggerFactory.getLogger(NodeSupervisor.class)
+            .warn("{} is damaged, and is written anew", file);
+      }
+    }
+    DurableFiles.replace(file, json.writeValueAsBytes(FormatVersions.CURRENT));
+  }
+
+  /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */
+  private static void leadProcessGroup() {
+    try {
+      NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
+          .getFunction("setsid")
+          .invokeInt(new Object[0]);
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(NodeSupervisor.class)
+          .warn("Cannot lead a process group: {}", e.toString());
+    }
+  }
+
+  private void supervise() throws InterruptedException {
+    LoggerFactory.getLogger(NodeSupervisor.class)
+        .info("Node {} is starting at {}, in {}", config.id(), config.address(), config.dir());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
+    try {
+      registration.start();
+      do {
+        for (ChildProcess child : children) {
+          child.tend(registration.members());
+        }
+      } while (!stopping.await(TEND_EVERY_MILLIS, MILLISECONDS));
+    } finally {
+      registration.close();
+      children.forEach(ChildProcess::askToEnd);
+      for (ChildProcess child : children) {
+        child.awaitEnd();
+      }
+      stopped.countDown();
+    }
+  }
+
+  private void stop() {
+    stopping.countDown();
+    try {
+      stopped.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private NodeStatus status() {
+    Map<String, Long> pids = new TreeMap<>();
+    children.forEach(child -> child.pid().ifPresent(pid -> pids.put(child.name(), pid)));
+    return new NodeStatus(
+        ProcessHandle.current().pid(), registration.ensemble(), registration.joined(), pids);
+  }
+}

@@ -1,0 +1,47 @@
+package coref.cluster.patches.bookkeeper;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Whether a bookie can take copies of a lost one's blobs. A blob that waits still has two copies.
+ * But disks that rebuilding has filled would stop the epochs, and with them all compaction.
+ *
+ * <p>Gateways have promised most of the room to the mentions that they acknowledged, and promise
+ * less as it shrinks. So on a tight disk rebuilding takes a fifth, and then waits until those
+ * mentions have had their epoch.
+ */
+final class ReReplicationThrottle {
+  /** No backlog needs more. */
+  static final long AMPLE = 3L << 30;
+
+  /** For small epochs, and for the compaction that makes more. */
+  static final long LEAST = 512 << 20;
+
+  /** Two large epochs. */
+  static final Duration PAUSE = Duration.ofMinutes(3);
+
+  private static final double PROMISED = 0.8;
+
+  private final LongSupplier room;
+  private final LongSupplier clock;
+  private long mark;
+  private long markedAt;
+
+  /** The room is in bytes. The clock is monotonic, in nanoseconds. */
+  ReReplicationThrottle(LongSupplier room, LongSupplier clock) {
+    this.room = room;
+    this.clock = clock;
+    this.markedAt = clock.getAsLong();
+  }
+
+  synchronized boolean admitsABlob() {
+    long left = room.getAsLong();
+    long now = clock.getAsLong();
+    if (left > mark || now - markedAt >= PAUSE.toNanos()) {
+      mark = left;
+      markedAt = now;
+    }
+    return left >= Math.max(LEAST, Math.min(AMPLE, PROMISED * mark));
+  }
+}

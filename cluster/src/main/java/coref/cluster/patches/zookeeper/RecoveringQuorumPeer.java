@@ -1,0 +1,370 @@
+package coref.cluster.patches.zookeeper;
+
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
+import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static java.util.Comparator.naturalOrder;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Splitter;
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.config.StatusPort;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.LogPosition;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper server that counts towards no quorum until {@link RecoveryQuorum} vouch for the
+ * leader.
+ *
+ * <p>ZooKeeper assumes that a disk never forgets. An old copy of a disk looks just like a crash, so
+ * every start is treated as one. The election itself is ZooKeeper's. Only its outcome is checked,
+ * since a leader can do nothing until a quorum has connected to it.
+ */
+public final class RecoveringQuorumPeer extends QuorumPeer {
+  /** The setting that names voters whose disks are gone for good, separated by commas. */
+  static final String LOST_VOTERS = "lost-voters";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);
+
+  /**
+   * How long a voter that has made its roll call holds its ballot for the others to make theirs.
+   */
+  private static final long ROLL_CALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
+
+  private static final long LOG_AGAIN_NANOS = SECONDS.toNanos(30);
+  private static final long ASK_AGAIN_MILLIS = 250;
+  private static final int GATHER_TICKS = 5;
+
+  /** For the others to notice the loss and elect one of themselves. Longer if packets are lost. */
+  private static final long SIT_OUT_MILLIS = 2_500;
+
+  private final NodeConfig node;
+  private final ClusterSecret secret;
+  private final VoterFolder folder;
+  private final Set<NodeAddress> lost;
+  private volatile boolean caughtUp;
+  private volatile boolean resigned;
+
+  /** Empty until it has made a {@link RecoveryQuorum#rollCall}. */
+  private volatile Optional<LogPosition> rollCall = Optional.empty();
+
+  private long rollCallNanos;
+  private boolean hasVoted;
+
+  /** Null until the disk has been read. */
+  private volatile PeerState role;
+
+  /** Replaced as a whole, so that no status mixes two leaders. */
+  private record PeerState(LogPosition history, long promisedBefore, long leader, boolean level) {}
+
+  public RecoveringQuorumPeer(NodeConfig node, VoterFolder folder) throws IOException {
+    this.node = node;
+    this.secret = node.secret();
+    this.folder = folder;
+    this.lost =
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(node.setting(LOST_VOTERS).orElse(""))
+            .map(NodeAddress::parse)
+            .collect(toSet());
+  }
+
+  /** Runs ZooKeeper's server with this peer in place of its own, until it ends. */
+  public void serve(QuorumPeerConfig config) throws IOException, AdminServerException {
+    new QuorumPeerMain() {
+      @Override
+      protected QuorumPeer getQuorumPeer() {
+        return RecoveringQuorumPeer.this;
+      }
+    }.runFromConfig(config);
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog usual) {
+    try {
+      super.setTxnFactory(new FailStopTxnLog(usual.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void setZKDatabase(ZKDatabase usual) {
+    super.setZKDatabase(
+        new ZKDatabase(getTxnFactory()) {
+          @Override
+          public DataTree createDataTree() {
+            return new DigestTrackingDataTree();
+          }
+        });
+  }
+
+  public Optional<VoterStatus> status() {
+    while (true) {
+      PeerState now = role;
+      Optional<VoterStatus> status = Optional.ofNullable(now).map(this::status);
+      // Or else it could tell a promise to its next leader as one to its last.
+      if (Objects.equals(now, role)) {
+        return status;
+      }
+    }
+  }
+
+  private VoterStatus status(PeerState now) {
+    DigestTrackingDataTree tree = tree();
+    long promised = read(this::getAcceptedEpoch);
+    boolean leads = now.level && now.leader == getMyId();
+    return new VoterStatus(
+        getMyId(),
+        ensemble(),
+        leads ? new LogPosition(term(), tree.lastProcessedZxid) : now.history,
+        promised > now.promisedBefore ? promised : 0,
+        now.leader,
+        caughtUp,
+        rollCall.isPresent(),
+        now.level,
+        tree.agreement(),
+        now.level ? tree.digests() : new TreeMap<>());
+  }
+
+  public VoterEnsemble ensemble() {
+    return VoterEnsemble.parse(getQuorumVerifier().toString());
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    if (state == ZabState.BROADCAST && leader instanceof PromiseCheckingLeader self) {
+      self.requireConfirmedPromises();
+    }
+    super.setZabState(state);
+    if (state == ZabState.DISCOVERY) {
+      // Not at the end of an election: a leader that leaves names its successor without one.
+      noteLeader(getCurrentVote().getId());
+    } else if (state == ZabState.BROADCAST) {
+      caughtUp = true;
+      LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
+    }
+    if (role != null) {
+      role =
+          new PeerState(
+              role.history, role.promisedBefore, role.leader, state == ZabState.BROADCAST);
+    }
+  }
+
+  /** An election can end in a winner whom too few follow. It should not wait long for them. */
+  @Override
+  public int getInitLimit() {
+    return caughtUp && getZabState() == ZabState.DISCOVERY ? GATHER_TICKS : super.getInitLimit();
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    resigned = false;
+    return new PromiseCheckingLeader(
+        this,
+        new LeaderZooKeeperServer(log, this, getZkDb()) {
+          /** The leader looks at this four times a second. */
+          @Override
+          public boolean isRunning() {
+            return super.isRunning() && !resigned;
+          }
+        });
+  }
+
+  public void resign() {
+    resigned = true;
+  }
+
+  private void noteLeader(long leader) {
+    role =
+        new PeerState(
+            new LogPosition(term(), getLastLoggedZxid()),
+            read(this::getAcceptedEpoch),
+            leader,
+            false);
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    boolean lostFollowers = caughtUp && role.leader == getMyId();
+    long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * SIT_OUT_MILLIS : SIT_OUT_MILLIS;
+    Election election =
+        new ReachableLeaderElection(
+            super.makeLEStrategy(), this, this::newestEnsemble, secret, sitOutMillis);
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        return elect(election);
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  private Vote elect(Election election) throws InterruptedException {
+    noteLeader(NOBODY);
+    if (!caughtUp) {
+      folder.sync();
+      awaitWitnesses();
+    }
+    standDownIfStrayed();
+    Vote vote = election.lookForLeader();
+    if (vote == null || caughtUp || isVouchedFor(vote.getId())) {
+      return vote;
+    }
+    LOG.warn("Voter {} was elected, but may lack writes: voting again", vote.getId());
+    setPeerState(ServerState.LOOKING);
+    Thread.sleep(ASK_AGAIN_MILLIS);
+    return new Vote(getMyId(), role.history.zxid(), role.history.term());
+  }
+
+  /** Elected, it would hand its tree to every follower that needs a snapshot. */
+  private void standDownIfStrayed() {
+    if (tree().agreement() == STRAYED && witnesses().canDoWithoutSelf()) {
+      folder.setAsideAndHalt("its own log");
+    }
+  }
+
+  private DigestTrackingDataTree tree() {
+    return (DigestTrackingDataTree) getZkDb().getDataTree();
+  }
+
+  /** Returns when a ballot can be of use, however long that takes. */
+  private void awaitWitnesses() throws InterruptedException {
+    List<NodeAddress> logged = List.of();
+    long loggedNanos = System.nanoTime();
+    while (true) {
+      RecoveryQuorum heard = witnesses();
+      if (rollCall.isEmpty()) {
+        rollCallNanos = System.nanoTime();
+      }
+      // Each roll call is enough by itself, so the one that asks least of a leader is kept.
+      rollCall = Stream.concat(rollCall.stream(), heard.rollCall().stream()).min(naturalOrder());
+      if (heard.offerLeader(status(role), rollCall)
+          && (rollCall.isEmpty()
+              || hasVoted
+              || heard.readyAfterRollCall()
+              || System.nanoTime() - rollCallNanos > ROLL_CALL_TIMEOUT_NANOS)) {
+        hasVoted = rollCall.isPresent();
+        return;
+      }
+      List<NodeAddress> awaited = heard.awaited();
+      if (!awaited.isEmpty()
+          && (!awaited.equals(logged) || System.nanoTime() - loggedNanos > LOG_AGAIN_NANOS)) {
+        logWaiting(heard);
+        logged = awaited;
+        loggedNanos = System.nanoTime();
+      }
+      Thread.sleep(ASK_AGAIN_MILLIS);
+    }
+  }
+
+  private static void logWaiting(RecoveryQuorum heard) {
+    LOG.warn(
+        "Waiting to vote: {} of {} other voters answer. Those on {} do not, and may hold the only"
+            + " copy of acknowledged writes. Start them. If one is gone for good, see \"A voter"
+            + " waits\" in docs/operations.md",
+        heard.others().size(),
+        heard.others().size() + heard.awaited().size(),
+        heard.awaited());
+  }
+
+  private boolean isVouchedFor(long leaderId) {
+    RecoveryQuorum witnesses = witnesses();
+    Optional<VoterStatus> elected =
+        leaderId == getMyId()
+            ? status()
+            : witnesses.others().stream().filter(it -> it.id() == leaderId).findAny();
+    return elected
+        .filter(it -> witnesses.vouchFor(it, rollCall))
+        // A voter that has been replaced must not come back under its old id.
+        .filter(it -> node.address().equals(it.ensemble().all().get(getMyId())))
+        .isPresent();
+  }
+
+  /**
+   * One round of questions for {@link RecoveryQuorum#keepPromisesTo}. It does not wait for the
+   * silent once enough have answered, since the last leader is often one of them.
+   */
+  boolean hasPromises() throws InterruptedException {
+    VoterEnsemble ensemble = ensemble();
+    BlockingQueue<Optional<VoterStatus>> answers = new LinkedBlockingQueue<>();
+    for (NodeAddress voter : ensemble.voters()) {
+      var unused =
+          StatusPort.askSoon(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+              .handle(
+                  (status, failure) -> answers.add(failure == null ? status : Optional.empty()));
+    }
+    List<VoterStatus> heard = new ArrayList<>();
+    for (int left = ensemble.size(); left > 0; left--) {
+      answers.take().ifPresent(heard::add);
+      if (RecoveryQuorum.of(ensemble, getMyId(), heard, lost).keepPromisesTo(status(role))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private RecoveryQuorum witnesses() {
+    VoterEnsemble ensemble = newestEnsemble();
+    return RecoveryQuorum.of(
+        ensemble, getMyId(), VoterStatus.askAll(ensemble, secret).values(), lost);
+  }
+
+  /** An old disk also names old voters. The supervisor may have heard of newer ones. */
+  private VoterEnsemble newestEnsemble() {
+    try {
+      VoterEnsemble known = VoterEnsemble.known(node);
+      return known.version() > ensemble().version() ? known : ensemble();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long term() {
+    return read(this::getCurrentEpoch);
+  }
+
+  /** ZooKeeper reads an epoch from its file once, and then from memory. */
+  private static long read(Callable<Long> epoch) {
+    try {
+      return ZooKeeperClients.call(epoch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

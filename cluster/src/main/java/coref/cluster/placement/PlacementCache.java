@@ -1,0 +1,82 @@
+package coref.cluster.placement;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.ChildData;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+
+/** A cached view of the {@link ShardPlacement}, which the distributor keeps in ZooKeeper. */
+public final class PlacementCache implements AutoCloseable {
+  static final String PATH = "/coref/placement";
+
+  /** A longer one is compressed: three processes on every node read it whenever it changes. */
+  private static final int MAX_PLAIN_BYTES = 16 << 10;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final CuratorCache cache;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile ShardPlacement current = ShardPlacement.NONE;
+
+  public PlacementCache(CuratorFramework curator) {
+    cache = CuratorCache.build(curator, PATH, CuratorCache.Options.SINGLE_NODE_CACHE);
+    cache.listenable().addListener((type, before, after) -> changed(after));
+    cache.start();
+  }
+
+  /** Costs nothing. {@link ShardPlacement#NONE} until one has been read. */
+  public ShardPlacement current() {
+    return current;
+  }
+
+  /** Calls the listener after each change, on Curator's thread: it must not block. */
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  private void changed(ChildData znode) {
+    if (znode != null) {
+      current = decode(znode.getData());
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  static ShardPlacement decode(byte[] bytes) {
+    try {
+      if (bytes.length == 0) {
+        return ShardPlacement.NONE;
+      }
+      InputStream in = new ByteArrayInputStream(bytes);
+      return JSON.readValue(bytes[0] == '{' ? in : new GZIPInputStream(in), ShardPlacement.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static byte[] encode(ShardPlacement placement) throws IOException {
+    byte[] json = JSON.writeValueAsBytes(placement);
+    if (json.length <= MAX_PLAIN_BYTES) {
+      return json;
+    }
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(packed)) {
+      gzip.write(json);
+    }
+    return packed.toByteArray();
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+  }
+}

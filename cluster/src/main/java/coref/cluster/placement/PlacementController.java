@@ -1,0 +1,164 @@
+package coref.cluster.placement;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.cluster.placement.ShardPlacement.Replicas;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the placement in step with the members. Only the leading distributor has one.
+ *
+ * <p>A shard moves in two steps. The plan changes first, and the new node loads the shard while the
+ * old holders go on answering. Only then does it take the place of one of them.
+ */
+public final class PlacementController {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
+
+  private static final Duration LOAD_AHEAD_PATIENCE = Duration.ofSeconds(10);
+
+  /** After this a move is asked for again. What the node has fetched by then, it keeps. */
+  private static final long MOVE_SECONDS = 120;
+
+  /** A node's loading of the shards that it joins. */
+  private record ShardMove(Set<Integer> shards, CompletableFuture<Void> loaded) {}
+
+  private final CuratorFramework curator;
+  private final String leaderZnode;
+  private final Supplier<ClusterMembers> members;
+  private final EpochPointer pointer;
+  private final SegmentLoadClient servers;
+  private final Duration grace;
+  private final Map<String, Long> awaySince = new HashMap<>();
+  private final Map<String, ShardMove> moves = new HashMap<>();
+  private Set<String> plannedFor = Set.of();
+  private ShardPlacement stored;
+  private volatile ShardPlacement current;
+
+  /**
+   * Goes on from the stored placement. It can store another while the leader's znode exists.
+   *
+   * @param grace a node that returns within this time keeps its shards
+   */
+  public PlacementController(
+      CuratorFramework curator,
+      String leaderZnode,
+      Supplier<ClusterMembers> members,
+      EpochPointer pointer,
+      SegmentLoadClient servers,
+      Duration grace)
+      throws IOException {
+    this.curator = curator;
+    this.leaderZnode = leaderZnode;
+    this.members = members;
+    this.pointer = pointer;
+    this.servers = servers;
+    this.grace = grace;
+    ZooKeeperClients.ensure(curator, PlacementCache.PATH);
+    stored =
+        PlacementCache.decode(
+            ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.PATH)));
+    current =
+        stored.shards() > 0
+            ? stored
+            : ShardPlacement.unplaced(pointer.latest().sharding().shards());
+  }
+
+  public ShardPlacement current() {
+    return current;
+  }
+
+  /** Returns once a serving copy of each shard has loaded the segments, or none can. */
+  public void loadAhead(Manifest next) throws InterruptedException {
+    PrePublishLoader.await(servers, current, next, LOAD_AHEAD_PATIENCE);
+  }
+
+  /** Takes the next steps, without waiting for any node. Call it every second or so. */
+  public synchronized void advance() throws IOException {
+    ClusterMembers now = members.get();
+    Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
+    Set<String> nodes = nodesToPlanFor(now);
+    if (!nodes.isEmpty() && !nodes.equals(plannedFor)) {
+      LOG.info("Placing {} shards on {}", current.shards(), nodes);
+      current = PlacementPlanner.plan(current, nodes);
+      plannedFor = nodes;
+    }
+    finishMoves(live);
+    store();
+    beginMoves(live);
+  }
+
+  private Set<String> nodesToPlanFor(ClusterMembers now) {
+    Set<String> available = new TreeSet<>();
+    now.available().forEach(member -> available.add(member.id()));
+    Set<String> expected = new TreeSet<>(available);
+    awaySince.keySet().removeAll(available);
+    for (String node : current.byNode(Replicas::planned).keySet()) {
+      if (now.get(node).filter(member -> !member.live() && !member.draining()).isPresent()) {
+        long away = System.nanoTime() - awaySince.computeIfAbsent(node, any -> System.nanoTime());
+        if (away < grace.toNanos()) {
+          expected.add(node);
+        }
+      }
+    }
+    boolean allServed =
+        current.copies().stream()
+            .allMatch(copies -> copies.planned().stream().anyMatch(available::contains));
+    return allServed ? expected : available;
+  }
+
+  private void finishMoves(Predicate<String> live) {
+    for (String node : Set.copyOf(moves.keySet())) {
+      ShardMove move = moves.get(node);
+      if (move.loaded().isDone() || !live.test(node)) {
+        moves.remove(node);
+      }
+      if (move.loaded().isDone() && !move.loaded().isCompletedExceptionally()) {
+        LOG.info("{} has loaded shards {}", node, move.shards());
+        current = current.loadedBy(node, move.shards(), live);
+      }
+    }
+  }
+
+  private void beginMoves(Predicate<String> live) throws IOException {
+    Map<String, Set<Integer>> joining = current.byNode(Replicas::joining);
+    joining.keySet().removeIf(node -> moves.containsKey(node) || !live.test(node));
+    if (!joining.isEmpty()) {
+      Manifest latest = pointer.latest();
+      joining.forEach(
+          (node, shards) -> {
+            CompletableFuture<Void> loaded = servers.load(node, shards, latest).copy();
+            moves.put(node, new ShardMove(shards, loaded.orTimeout(MOVE_SECONDS, SECONDS)));
+          });
+    }
+  }
+
+  private void store() throws IOException {
+    if (!current.equals(stored)) {
+      byte[] bytes = PlacementCache.encode(current);
+      ZooKeeperClients.call(
+          () ->
+              curator
+                  .transaction()
+                  .forOperations(
+                      curator.transactionOp().check().forPath(leaderZnode),
+                      curator.transactionOp().setData().forPath(PlacementCache.PATH, bytes)));
+      stored = current;
+    }
+  }
+}

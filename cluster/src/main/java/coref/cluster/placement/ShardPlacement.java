@@ -1,0 +1,97 @@
+package coref.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes hold each shard. Any node can fetch any segment, so a stale placement costs time and
+ * never a right answer.
+ */
+public record ShardPlacement(List<Replicas> copies) {
+  /** How many nodes hold a shard. */
+  public static final int HOLDERS = 2;
+
+  /** Before the first distributor has placed anything. */
+  public static final ShardPlacement NONE = new ShardPlacement(List.of());
+
+  /**
+   * The nodes of one shard. The two lists differ while it moves.
+   *
+   * @param holders those that have loaded it
+   * @param planned those that should hold it. The first runs its tasks
+   */
+  public record Replicas(List<String> holders, List<String> planned) {
+    static final Replicas NONE = new Replicas(List.of(), List.of());
+
+    /** Every node that keeps its files, best first: one that has to fetch them comes last. */
+    public List<String> keepers() {
+      return Stream.of(
+              planned.stream().filter(holders::contains), holders.stream(), planned.stream())
+          .flatMap(nodes -> nodes)
+          .distinct()
+          .toList();
+    }
+
+    /** The planned nodes that have yet to load it. */
+    List<String> joining() {
+      return planned.stream().filter(node -> !holders.contains(node)).toList();
+    }
+
+    /**
+     * The copies once a node has loaded the shard. A holder gives way only here, to a node that can
+     * answer already, and one that is down gives way first.
+     */
+    Replicas loadedBy(String node, Predicate<String> live) {
+      if (!planned.contains(node)) {
+        return this;
+      }
+      Stream<String> ready = planned.stream().filter(n -> n.equals(node) || holders.contains(n));
+      Stream<String> former = holders.stream().sorted(Comparator.comparing(live.negate()::test));
+      return new Replicas(Stream.concat(ready, former).distinct().limit(HOLDERS).toList(), planned);
+    }
+  }
+
+  static ShardPlacement unplaced(int shards) {
+    return new ShardPlacement(Collections.nCopies(shards, Replicas.NONE));
+  }
+
+  public int shards() {
+    return copies.size();
+  }
+
+  /** The ids of the nodes to ask about a shard, best first. They may be down. */
+  public List<String> holders(int shard) {
+    return shard < shards() ? copies.get(shard).holders() : List.of();
+  }
+
+  /** The shards whose files a node keeps: those it holds, and those on their way to it. */
+  public Set<Integer> keptBy(String node) {
+    return byNode(Replicas::keepers).getOrDefault(node, Set.of());
+  }
+
+  /** For each node, the shards that name it in this role. */
+  Map<String, Set<Integer>> byNode(Function<Replicas, List<String>> role) {
+    Map<String, Set<Integer>> shardsOf = new TreeMap<>();
+    for (int shard = 0; shard < shards(); shard++) {
+      for (String node : role.apply(copies.get(shard))) {
+        shardsOf.computeIfAbsent(node, any -> new TreeSet<>()).add(shard);
+      }
+    }
+    return shardsOf;
+  }
+
+  ShardPlacement loadedBy(String node, Set<Integer> shards, Predicate<String> live) {
+    List<Replicas> changed = new ArrayList<>(copies);
+    shards.forEach(shard -> changed.set(shard, copies.get(shard).loadedBy(node, live)));
+    return new ShardPlacement(changed);
+  }
+}

@@ -1,0 +1,30 @@
+package coref.cluster.process;
+
+import coref.cluster.zookeeper.ClusterMembers;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * A JVM that the supervisor starts, and starts again whenever it exits. It has the supervisor's
+ * class path and gets the node's folder as its one argument: see {@link
+ * coref.cluster.config.NodeConfig#load}. It logs to {@code logs/NAME.log}, has its pid in {@code
+ * pids/NAME.pid}, and dies with the supervisor.
+ *
+ * @param jvmOptions they follow the defaults in {@link JvmOptions}, and so override them. No
+ *     secrets
+ * @param wanted whether this node should run it now. When that turns false, it is stopped
+ */
+public record ChildSpec(
+    String name,
+    Class<?> main,
+    int heapMb,
+    List<String> jvmOptions,
+    Map<String, String> environment,
+    Predicate<ClusterMembers> wanted) {
+
+  /** A child that every node runs, whether or not the cluster is within reach. */
+  public static ChildSpec everywhere(String name, Class<?> main, int heapMb, String... jvmOptions) {
+    return new ChildSpec(name, main, heapMb, List.of(jvmOptions), Map.of(), members -> true);
+  }
+}

@@ -1,0 +1,153 @@
+package coref.cluster.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** How the JVMs of a node are started. Several of them share a core, so each must be frugal. */
+public final class JvmOptions {
+  /** For a JVM that mostly moves bytes: the optimizing compiler would cost more than it saves. */
+  public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  /** Loading a base or fitting a model fills a heap. Then the shards' pages need the memory. */
+  public static final List<String> SHRINK_HEAP_AT_ONCE =
+      List.of("-XX:-ShrinkHeapInSteps", "-XX:MaxHeapFreeRatio=55");
+
+  /** The system property that says how much of the log is echoed to standard error. */
+  public static final String ECHO_LEVEL = "coref.log.echo";
+
+  private static final List<String> OPENED =
+      List.of(
+          "java.io",
+          "java.lang",
+          "java.lang.invoke",
+          "java.lang.reflect",
+          "java.net",
+          "java.nio",
+          "java.util",
+          "java.util.concurrent",
+          "java.util.concurrent.atomic",
+          "java.util.zip",
+          "jdk.internal.misc",
+          "jdk.internal.ref",
+          "sun.nio.ch",
+          "sun.nio.cs",
+          "sun.security.action");
+
+  private JvmOptions() {}
+
+  /** The options for a JVM that logs as {@code name}, apart from its heap and class path. */
+  public static List<String> options(NodeConfig node, String name) {
+    List<String> options = new ArrayList<>();
+    options.add("-XX:+IgnoreUnrecognizedVMOptions");
+    options.add("-XX:+UseSerialGC");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    options.add("-XX:-UsePerfData");
+    options.add("-XX:ActiveProcessorCount=" + node.cores());
+    options.add("--enable-native-access=ALL-UNNAMED");
+    OPENED.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
+    options.add("-Dio.netty.tryReflectionSetAccessible=true");
+    options.add("-Djava.net.preferIPv4Stack=true");
+    options.add("-Djava.io.tmpdir=" + scratch(node, name));
+    logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));
+    return options;
+  }
+
+  /** Those of the setting {@code NAME-java-options}. They come last. */
+  public static List<String> optionsOfOperator(NodeConfig node, String name) {
+    return node.setting(name + "-java-options")
+        .map(options -> List.of(options.strip().split("\\s+", -1)))
+        .orElse(List.of());
+  }
+
+  /** The JVM's temporary folder. */
+  public static Path scratch(NodeConfig node, String name) {
+    return node.path("tmp").resolve(name);
+  }
+
+  /** The Spark worker's work folder. Each executor runs in a folder below it. */
+  public static Path executorsFolder(NodeConfig node) {
+    return node.path("spark").resolve("work");
+  }
+
+  /** Spark writes an executor's command line, so it is known by its working directory (Linux). */
+  public static boolean isExecutorOf(ProcessHandle process, NodeConfig node) {
+    try {
+      Path folder = Path.of(node.dir()).relativize(executorsFolder(node));
+      return process.info().command().orElse("").endsWith("/java")
+          && Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd"))
+              .startsWith(Path.of(node.dir()).toRealPath().resolve(folder));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Gives this JVM a bounded log, echoed to standard error. Call it before anything logs. */
+  public static void logLikeChild(NodeConfig node, String name) {
+    logging(node, name).forEach(System::setProperty);
+    System.getProperties().putIfAbsent(ECHO_LEVEL, "info");
+  }
+
+  private static Map<String, String> logging(NodeConfig node, String name) {
+    return Map.of(
+        "log4j2.configurationFile", "classpath:coref/cluster/node/log4j2.properties",
+        "log4j2.disableJmx", "true",
+        // Spark asks for loggers in every task, and the default selector walks the stack each time.
+        "log4j2.contextSelector", "org.apache.logging.log4j.core.selector.BasicContextSelector",
+        "coref.log", node.path("logs").resolve(name).toString());
+  }
+
+  /** Whether the process is a JVM, other than this one, whose last argument is the given one. */
+  public static boolean runsWith(ProcessHandle process, String lastArgument) {
+    if (process.pid() == ProcessHandle.current().pid()
+        || !process.info().command().orElse("").endsWith("/java")) {
+      return false;
+    }
+    try {
+      // On Linux, Java reads only the first page of a command line, and a class path can fill it.
+      Path full = Path.of("/proc/" + process.pid() + "/cmdline");
+      return new String(Files.readAllBytes(full), UTF_8).endsWith("\0" + lastArgument + "\0");
+    } catch (IOException e) {
+      return process.info().commandLine().orElse("").endsWith(" " + lastArgument);
+    }
+  }
+
+  public static String java() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
+  /** This JVM's class path, valid in any working directory. */
+  public static String classPath() {
+    List<Path> entries = classPathEntries().toList();
+    Path folder = entries.get(0).getParent();
+    boolean oneFolderOfJars =
+        entries.size() > 1
+            && entries.stream()
+                .allMatch(jar -> folder.equals(jar.getParent()) && jar.toString().endsWith(".jar"));
+    return oneFolderOfJars ? folder + File.separator + "*" : classPathWithout(entry -> false);
+  }
+
+  /** The same, entry by entry, without some. */
+  public static String classPathWithout(Predicate<Path> unwanted) {
+    return classPathEntries()
+        .filter(unwanted.negate())
+        .map(Path::toString)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static Stream<Path> classPathEntries() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath());
+  }
+}

@@ -1,0 +1,138 @@
+package coref.cluster.process;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the threads that compute give way to the node's server, so that queries go first. Those
+ * that only pass messages keep their priority: they need little of the core, and a stage waits for
+ * a dozen of them in a row.
+ *
+ * <p>Niceness decides only a thread's share. A thread that wakes still waits for the running one to
+ * use up its slice, unless its own is shorter (Linux 6.12 and later). So those that compute also
+ * ask for long slices.
+ *
+ * <p>A process does so only after its first epoch: starting and compiling behind a busy server
+ * takes minutes, and without privileges there is no way back.
+ */
+public enum ThreadPriority {
+  /**
+   * Three times an ordinary thread's share. Without the privilege to ask for it, nothing changes.
+   */
+  SERVER(-5),
+
+  NONE(0),
+
+  /** Every stage waits for it, so it goes before the executor. */
+  DISTRIBUTOR(3),
+
+  /** It takes as much of the core as the rest of a young distributor, and speeds up little. */
+  DISTRIBUTOR_COMPILER(10),
+
+  /**
+   * A third of a server thread's share. At 10, an overload of queries all but stopped the epochs.
+   */
+  EXECUTOR(5),
+
+  /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
+  SERVER_COMPILER(6);
+
+  private static final int PRIO_PROCESS = 0;
+  private static final Duration LONG_SLICE = Duration.ofMillis(10);
+
+  /** The number of {@code sched_setattr}, which few C libraries offer by name. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("x86-64", 314L, "aarch64", 274L);
+
+  private static final int THIS_THREAD = 0;
+  private static final String COMPILER = "C2 Compiler.*";
+  private static final String COLLECTOR = "VM Thread";
+
+  /** Where Linux lists them. Only there has each thread a priority of its own. */
+  private static final File THREADS = new File("/proc/self/task");
+
+  private static final ThreadLocal<Boolean> ASSUMED = ThreadLocal.withInitial(() -> false);
+
+  private final int value;
+
+  ThreadPriority(int value) {
+    this.value = value;
+  }
+
+  /**
+   * Applies to this thread, those that it starts, and the JVM's optimizing compiler and garbage
+   * collector. Failure costs only speed.
+   */
+  public void assume() {
+    if (!ASSUMED.get()) {
+      ASSUMED.set(true);
+      applyTo(THIS_THREAD, /* computes= */ this != DISTRIBUTOR);
+      applyToThreads(COMPILER + "|" + COLLECTOR, /* computes= */ true);
+    }
+  }
+
+  /** Applies to the JVM's optimizing compiler alone, which nothing waits for. */
+  public void applyToCompiler() {
+    applyToThreads(COMPILER, /* computes= */ true);
+  }
+
+  /** Applies to the threads of the JVM that all others wait for. */
+  public void applyToQuickCompilerAndCollector() {
+    applyToThreads("C1 Compiler.*|" + COLLECTOR, /* computes= */ false);
+  }
+
+  public void applyToThisThread() {
+    applyTo(THIS_THREAD, /* computes= */ false);
+  }
+
+  private void applyToThreads(String names, boolean computes) {
+    for (File thread : requireNonNullElse(THREADS.listFiles(), new File[0])) {
+      if (nameOf(thread.toPath()).matches(names)) {
+        applyTo(Integer.parseInt(thread.getName()), computes);
+      }
+    }
+  }
+
+  private static String nameOf(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).strip();
+    } catch (IOException endedMeanwhile) {
+      return "";
+    }
+  }
+
+  private void applyTo(int thread, boolean computes) {
+    try {
+      call("setpriority", PRIO_PROCESS, thread, value);
+      if (computes && Platform.isLinux() && SCHED_SETATTR.containsKey(Platform.ARCH)) {
+        call("syscall", SCHED_SETATTR.get(Platform.ARCH), thread, withLongSlice(), 0);
+      }
+    } catch (LinkageError e) {
+      LoggerFactory.getLogger(ThreadPriority.class)
+          .warn("Cannot give way to queries: {}", e.toString());
+    }
+  }
+
+  /** A {@code struct sched_attr} with the ordinary policy. */
+  private byte[] withLongSlice() {
+    ByteBuffer attr = ByteBuffer.allocate(48).order(ByteOrder.nativeOrder());
+    return attr.putInt(0, attr.capacity())
+        .putInt(16, value)
+        .putLong(24, LONG_SLICE.toNanos())
+        .array();
+  }
+
+  private static void call(String function, Object... arguments) {
+    NativeLibrary.getInstance(Platform.C_LIBRARY_NAME).getFunction(function).invokeInt(arguments);
+  }
+}

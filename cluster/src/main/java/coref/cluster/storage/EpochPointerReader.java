@@ -1,0 +1,294 @@
+package coref.cluster.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.config.NodeConfig;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.SegmentStacks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.Watcher.Event.EventType;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the epoch pointer linearizably, and mostly for free.
+ *
+ * <p>A <em>round</em> is a transaction, which a quorum must log, followed by a read on the same
+ * session. It sees all that was published before it began, which a read after {@code sync} need
+ * not. A round that registers with {@link ReadLeases} and finds the pointer at rest is also a
+ * <em>lease</em>. That is given back as soon as the pointer changes.
+ */
+final class EpochPointerReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochPointerReader.class);
+
+  private static final int MANIFESTS_CACHED = 8;
+
+  /** The term is zero unless it is a lease. */
+  record PointerRead(EpochPointerState pointer, Manifest manifest, long begunNanos, Duration term) {
+    boolean leased() {
+      return !term.isZero();
+    }
+
+    boolean holdsAt(long nanos) {
+      return nanos - begunNanos <= term.toNanos();
+    }
+  }
+
+  private final AtomicBoolean warnedOfShards = new AtomicBoolean();
+  private final NodeConfig node;
+  private final Duration term;
+
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
+  private final Map<Long, Manifest> manifests =
+      Collections.synchronizedMap(
+          new LinkedHashMap<>(MANIFESTS_CACHED, 1, /* accessOrder= */ true) {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<Long, Manifest> eldest) {
+              return size() > MANIFESTS_CACHED;
+            }
+          });
+  private final Object connecting = new Object();
+  private volatile PointerRead lease;
+  private CompletableFuture<PointerRead> round;
+  private HedgedSessions sessions;
+  private final Watcher watcher = this::pointerChanged;
+
+  /** The znode of the lease that is held or sought, or null. Only {@link #thread} uses it. */
+  private String leaseZnode;
+
+  /**
+   * The one epoch that {@link #leaseZnode} is good for. While publishing the next, the distributor
+   * may delete the znode between a round's transaction and its read.
+   */
+  private long leaseEpoch;
+
+  EpochPointerReader(NodeConfig node) {
+    this(node, null);
+  }
+
+  /** With sessions that are open already, or null. */
+  EpochPointerReader(NodeConfig node, HedgedSessions sessions) {
+    this.sessions = sessions;
+    this.node = node;
+    this.term = ReadLeases.termOf(node);
+  }
+
+  PointerRead read() throws IOException {
+    long now = System.nanoTime();
+    Optional<PointerRead> leased = leasedAt(now);
+    if (leased.isPresent()) {
+      return leased.get();
+    }
+    // A round under way may have begun too early. The one after it cannot have.
+    PointerRead reading;
+    do {
+      reading = LedgerClient.await(round());
+    } while (!reading.holdsAt(now));
+    return reading;
+  }
+
+  /** The last lease, if it holds. One that is nearly spent is renewed in the background. */
+  Optional<PointerRead> leasedAt(long now) {
+    PointerRead reading = lease;
+    if (reading == null || !reading.holdsAt(now)) {
+      return Optional.empty();
+    }
+    if (!reading.holdsAt(now + term.toNanos() / 3)) {
+      var unusedRenewal = round();
+    }
+    return Optional.of(reading);
+  }
+
+  /** A manifest that is known to have been published. */
+  Manifest manifest(long epoch) throws IOException {
+    Manifest cached = manifests.get(epoch);
+    return cached != null ? cached : sessions().call(session -> manifest(session, epoch));
+  }
+
+  /** Spares the distributor reading back what it has written. */
+  void published(Manifest manifest) {
+    manifests.put(manifest.epoch(), manifest);
+  }
+
+  private synchronized CompletableFuture<PointerRead> round() {
+    if (round == null || round.isDone()) {
+      CompletableFuture<PointerRead> begun = new CompletableFuture<>();
+      thread.execute(
+          () -> {
+            try {
+              begun.complete(readAndLease());
+
+            } catch (IOException | RuntimeException e) {
+              begun.completeExceptionally(e);
+            }
+          });
+      round = begun;
+    }
+    return round;
+  }
+
+  /**
+   * No lease is sought while the pointer may be moving, since that would hold up the distributor.
+   */
+  private PointerRead readAndLease() throws IOException {
+    String znode = leaseZnode;
+    long epoch = leaseEpoch;
+    PointerRead reading = sessions().call(session -> round(session, znode, epoch));
+    if (reading.leased()) {
+      lease = reading;
+    } else if (znode != null || reading.pointer().moving()) {
+      giveBack();
+    } else {
+      leaseZnode = ReadLeases.newZnode(term);
+      leaseEpoch = reading.pointer().epoch();
+    }
+    return reading;
+  }
+
+  private CompletableFuture<PointerRead> round(ZooKeeper session, String znode, long epoch) {
+    long begun = System.nanoTime();
+    // A quorum also logs the refusal to create a znode that exists.
+    CompletableFuture<Code> logged =
+        HedgedSessions.commit(
+            session,
+            znode == null ? Op.check(EpochPointerState.ZNODE, -1) : create(znode, new byte[0]));
+    CompletableFuture<byte[]> bytes =
+        HedgedSessions.read(session, EpochPointerState.ZNODE, watcher);
+    return logged.thenCompose(
+        code ->
+            switch (code) {
+              case OK, NODEEXISTS ->
+                  bytes
+                      .thenApply(EpochPointerState::fromBytes)
+                      .thenCompose(
+                          at -> reading(session, at, begun, znode != null && at.epoch() == epoch));
+              case NONODE -> found(session).thenCompose(outcome -> round(session, znode, epoch));
+              default -> failedFuture(KeeperException.create(code));
+            });
+  }
+
+  private CompletableFuture<PointerRead> reading(
+      ZooKeeper session, EpochPointerState pointer, long begun, boolean registered) {
+    return manifest(session, pointer.epoch())
+        .thenApply(
+            it ->
+                new PointerRead(
+                    pointer, it, begun, registered && !pointer.moving() ? term : Duration.ZERO));
+  }
+
+  private synchronized void pointerChanged(WatchedEvent event) {
+    if (event.getType() == EventType.NodeDataChanged && !thread.isShutdown()) {
+      thread.execute(this::giveBack);
+    }
+  }
+
+  private void giveBack() {
+    String znode = leaseZnode;
+    lease = null;
+    leaseZnode = null;
+    try {
+      if (znode != null) {
+        sessions().call(session -> HedgedSessions.commit(session, Op.delete(znode, -1)));
+      }
+    } catch (IOException e) {
+      LOG.debug("The distributor will wait for this lease to run out", e);
+    }
+  }
+
+  private CompletableFuture<Manifest> manifest(ZooKeeper session, long epoch) {
+    Manifest cached = manifests.get(epoch);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    return HedgedSessions.read(session, EpochPointerState.outlineZnode(epoch))
+        .thenApply(bytes -> manifests.computeIfAbsent(epoch, absent -> parse(epoch, bytes)));
+  }
+
+  /** Publishes epoch 0 of a new cluster. Whoever is first decides the number of shards. */
+  private CompletableFuture<Code> found(ZooKeeper session) {
+    Manifest empty = Manifest.empty(node.shards(), System.currentTimeMillis());
+    var unusedParent = HedgedSessions.commit(session, create("/coref", new byte[0]));
+    return HedgedSessions.commit(
+        session,
+        create(EpochPointerState.ZNODE, new EpochPointerState(0, 0, false).toBytes()),
+        create(ReadLeases.ZNODE, new byte[0]),
+        create(EpochPointerState.REFITS, new byte[0]),
+        create(EpochPointerState.TICKETS, new byte[0]),
+        create(EpochPointerState.MANIFESTS, new byte[0]),
+        create(EpochPointerState.manifestZnode(0), empty.toBytes()),
+        create(EpochPointerState.OUTLINES, new byte[0]),
+        create(EpochPointerState.outlineZnode(0), empty.toOutline()));
+  }
+
+  static Op create(String znode, byte[] bytes) {
+    return Op.create(znode, bytes, OPEN_ACL_UNSAFE, PERSISTENT);
+  }
+
+  private Manifest parse(long epoch, byte[] outline) {
+    try {
+      Manifest manifest = Manifest.fromOutline(outline, () -> stacksOf(epoch));
+      int shards = manifest.sharding().shards();
+      if (shards != node.shards() && !warnedOfShards.getAndSet(true)) {
+        LOG.warn("This node's --shards is {}, but the cluster keeps its {}", node.shards(), shards);
+      }
+      return manifest;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private SegmentStacks stacksOf(long epoch) throws IOException {
+    String znode = EpochPointerState.manifestZnode(epoch);
+    return Manifest.fromBytes(sessions().call(session -> HedgedSessions.read(session, znode)))
+        .stacks();
+  }
+
+  /** Opened on first use: executors never read the pointer. */
+  private HedgedSessions sessions() throws IOException {
+    synchronized (connecting) {
+      if (sessions == null) {
+        sessions = new HedgedSessions(node);
+      }
+      return sessions;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!thread.isShutdown()) {
+      thread.execute(this::giveBack);
+      thread.execute(this::closeSessions);
+      thread.shutdown();
+    }
+  }
+
+  private void closeSessions() {
+    synchronized (connecting) {
+      if (sessions != null) {
+        sessions.close();
+      }
+    }
+  }
+}

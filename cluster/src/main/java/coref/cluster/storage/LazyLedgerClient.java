@@ -1,0 +1,58 @@
+package coref.cluster.storage;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A BookKeeper client that connects in the background, so a process can start without a quorum. */
+final class LazyLedgerClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LazyLedgerClient.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long RETRY_MILLIS = 500;
+
+  private final CompletableFuture<LedgerClient> ledgers = new CompletableFuture<>();
+
+  LazyLedgerClient(NodeConfig node) {
+    Thread thread = new Thread(() -> connect(node), "connect-to-bookkeeper");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void connect(NodeConfig node) {
+    try {
+      while (!ledgers.isDone()) {
+        try {
+          LedgerClient connected = LedgerClient.connect(node);
+          if (!ledgers.complete(connected)) {
+            connected.close();
+          }
+        } catch (IOException e) {
+          LOG.info("Waiting for the cluster's storage: {}", e.getMessage());
+          Thread.sleep(RETRY_MILLIS);
+        }
+      }
+    } catch (InterruptedException | RuntimeException e) {
+      ledgers.completeExceptionally(e);
+    }
+  }
+
+  LedgerClient get() throws IOException {
+    return LedgerClient.await(ledgers, PATIENCE);
+  }
+
+  void onceConnected(Consumer<LedgerClient> action) {
+    var unused = ledgers.thenAccept(action);
+  }
+
+  @Override
+  public void close() {
+    if (!ledgers.completeExceptionally(new IOException("The storage is closed"))) {
+      onceConnected(LedgerClient::close);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package coref.cluster.storage;
+
+import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.store.BlobStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.client.api.WriteFlag;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Each blob is one closed ledger, whose id is the blob's. */
+final class LedgerBlobStore implements BlobStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerBlobStore.class);
+
+  /** From this size on, it pays to sync a blob once at its end, and to spare the journals. */
+  private static final int LARGE_BYTES = 2 * ENTRY_BYTES;
+
+  /** A deferred write cannot pass over a dead bookie, and asks much of a slow disk at its end. */
+  private static final Duration WARY_FOR = Duration.ofMinutes(1);
+
+  /**
+   * A failure may mean a slow disk, so each attempt asks for less than the last.
+   *
+   * @param window entries in flight; a task stores three blobs at a time. With more, a busy bookie
+   *     misses its deadline and is taken for dead
+   */
+  private record WriteMode(boolean deferred, int window) {
+    static final List<WriteMode> ALL =
+        List.of(
+            new WriteMode(true, 4),
+            new WriteMode(false, 3),
+            new WriteMode(false, 2),
+            new WriteMode(false, 1));
+  }
+
+  private final NodeConfig node;
+  private final LazyLedgerClient ledgers;
+  private volatile long waryUntil = System.nanoTime();
+
+  LedgerBlobStore(NodeConfig node, LazyLedgerClient ledgers) {
+    this.node = node;
+    this.ledgers = ledgers;
+  }
+
+  @Override
+  public int copies() {
+    return NodeConfig.COPIES;
+  }
+
+  @Override
+  public Optional<Path> folderOnThisNode() {
+    return Optional.of(BlobFiles.folder(node));
+  }
+
+  @Override
+  public long put(Path file, long epoch) throws IOException {
+    return put(file, epoch, 0, Map.of());
+  }
+
+  @Override
+  public long put(Path file, long epoch, int shard) throws IOException {
+    return put(file, epoch, shard, ShardAwareEnsemblePolicy.forShard(shard));
+  }
+
+  private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata)
+      throws IOException {
+    IOException failure = null;
+    boolean defer = Files.size(file) >= LARGE_BYTES && System.nanoTime() - waryUntil >= 0;
+    for (WriteMode attempt : WriteMode.ALL.subList(defer ? 0 : 1, WriteMode.ALL.size())) {
+      try {
+        return write(file, LedgerIds.newBlob(epoch, shard), metadata, attempt);
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        // What was written is garbage, and goes when the epoch is published.
+        LOG.warn("Could not store {}: {}", file.getFileName(), e.toString());
+        failure = e;
+        waryUntil = System.nanoTime() + WARY_FOR.toNanos();
+      }
+    }
+    throw failure;
+  }
+
+  private long write(Path file, long id, Map<String, byte[]> metadata, WriteMode attempt)
+      throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      EnumSet<WriteFlag> flags =
+          attempt.deferred ? EnumSet.of(WriteFlag.DEFERRED_SYNC) : WriteFlag.NONE;
+      WriteAdvHandle ledger = LedgerClient.await(ledgers.get().create(id, metadata, flags));
+      Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
+      long entry = 0;
+      for (byte[] bytes = in.readNBytes(ENTRY_BYTES);
+          bytes.length > 0;
+          bytes = in.readNBytes(ENTRY_BYTES)) {
+        if (inFlight.size() == attempt.window) {
+          LedgerClient.await(inFlight.remove());
+        }
+        inFlight.add(ledger.writeAsync(entry++, bytes));
+      }
+      for (CompletableFuture<Long> write : inFlight) {
+        LedgerClient.await(write);
+      }
+      if (attempt.deferred) {
+        LedgerClient.await(ledger.force());
+      }
+      LedgerClient.await(ledger.closeAsync());
+      if (ledger.getLedgerMetadata().getLastEntryId() != entry - 1) {
+        throw new IOException("Blob %d was closed short of its %d entries".formatted(id, entry));
+      }
+      return id;
+    }
+  }
+
+  @Override
+  public void fetch(long id, Path file) throws IOException {
+    ReadHandle ledger = ledgers.get().open(id);
+    try {
+      if (!ledger.isClosed()) {
+        throw new IncompleteBlobException(id);
+      }
+      try (OutputStream out = Files.newOutputStream(file)) {
+        ledgers.get().read(ledger, 0, ledger.getLedgerMetadata().getLastEntryId() + 1, out::write);
+      }
+    } finally {
+      var unused = ledger.closeAsync();
+    }
+  }
+
+  @Override
+  public void suspect(long id) {
+    try {
+      BlobFiles.suspect(node, id);
+    } catch (IOException e) {
+      LOG.warn("Blob {} will not be checked until the next scrub: {}", id, e.toString());
+    }
+  }
+
+  @Override
+  public List<ListedBlob> list() throws IOException {
+    return ledgers.get().list().stream()
+        .filter(id -> !LedgerIds.isStream(id))
+        .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
+        .toList();
+  }
+
+  @Override
+  public void delete(long id) throws IOException {
+    deleteAll(List.of(id));
+  }
+
+  @Override
+  public void deleteAll(List<Long> ids) throws IOException {
+    ledgers.get().delete(ids);
+  }
+}

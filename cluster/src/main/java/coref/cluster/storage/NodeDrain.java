@@ -1,0 +1,89 @@
+package coref.cluster.storage;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.placement.PlacementCache;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+
+/** Takes a node out of service while every copy stays in place. The cluster does the moving. */
+public final class NodeDrain implements AutoCloseable {
+  private final String id;
+  private final LedgerClient ledgers;
+  private final CuratorFramework curator;
+  private final MembershipCache membership;
+  private final PlacementCache placements;
+  private NodeAddress address;
+
+  /** Reaches the cluster as {@code via} does, which may be the node to drain or any other. */
+  public NodeDrain(NodeConfig via, String id) throws IOException {
+    this.id = id;
+    this.ledgers = LedgerClient.connect(via);
+    this.curator = ZooKeeperClients.connect(via);
+    ZooKeeperClients.call(() -> curator.blockUntilConnected(1, MINUTES));
+    this.membership = new MembershipCache(curator);
+    this.placements = new PlacementCache(curator);
+  }
+
+  public void begin() throws IOException {
+    List<String> ids = membership.get().all().stream().map(ClusterMember::id).toList();
+    address =
+        membership
+            .get()
+            .get(id)
+            .orElseThrow(
+                () ->
+                    new BadInputException("No node is called %s; there are %s.".formatted(id, ids)))
+            .address();
+    long others = membership.get().available().stream().filter(m -> !m.id().equals(id)).count();
+    if (others < NodeConfig.COPIES) {
+      throw new BadInputException(
+          "Only %d other nodes are in service, and each mention needs %d. Add a node first."
+              .formatted(others, NodeConfig.COPIES));
+    }
+    membership.setDraining(id, true);
+  }
+
+  public void undo() throws IOException {
+    membership.setDraining(id, false);
+  }
+
+  /** What the cluster still needs the node for, in words. Once it is empty the node may go. */
+  public List<String> duties() throws IOException {
+    List<String> duties = new ArrayList<>();
+    LedgerInventory census = new LedgerInventory(ledgers);
+    if (census.writable(address)) {
+      duties.add("taking new entries");
+    }
+    long held = census.on(address);
+    if (held > 0) {
+      duties.add(held + " ledgers");
+    }
+    int shards = placements.current().keptBy(id).size();
+    if (shards > 0) {
+      duties.add(shards + " shards");
+    }
+    if (membership.get().voters().contains(address)) {
+      duties.add("voting");
+    }
+    return duties;
+  }
+
+  @Override
+  public void close() {
+    placements.close();
+    membership.close();
+    curator.close();
+    ledgers.close();
+  }
+}

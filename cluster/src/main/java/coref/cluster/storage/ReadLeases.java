@@ -1,0 +1,63 @@
+package coref.cluster.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.config.NodeConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Who may be answering from the epoch pointer without reading it: a znode for each.
+ *
+ * <p>A reader's znode exists before it finds the pointer at rest, and so before the next epoch is
+ * announced. The reader deletes it once it has given its lease up, and never uses that name again.
+ * The distributor announces, and publishes when all are gone or a whole term has passed. So only
+ * the rates of clocks matter, and only when a reader has failed.
+ */
+final class ReadLeases {
+  static final String ZNODE = "/coref/leases";
+
+  private static final Duration SHORTEST_TERM = Duration.ofMillis(1_500);
+
+  private static final long POLL_MILLIS = 5;
+
+  private ReadLeases() {}
+
+  static Duration termOf(NodeConfig reader) {
+    return SHORTEST_TERM.multipliedBy(reader.slack());
+  }
+
+  /** Its name tells the term, so that nodes need not agree on one. */
+  static String newZnode(Duration term) {
+    return ZNODE + "/" + term.toMillis() + "-" + UUID.randomUUID();
+  }
+
+  /** A tenth more than the term, for clocks that run at different rates. */
+  private static long waitOutNanos(String name) {
+    return MILLISECONDS.toNanos(Long.parseLong(name.substring(0, name.indexOf('-')))) * 11 / 10;
+  }
+
+  /** Call it on the session that has announced, with the pointer's version after that. */
+  static void awaitEnd(ZooKeeper session, int announced)
+      throws KeeperException, InterruptedException {
+    long began = System.nanoTime();
+    List<String> held = session.getChildren(ZNODE, false);
+    while (held.stream().anyMatch(name -> System.nanoTime() - began < waitOutNanos(name))) {
+      // A long list is dear to read, and will not be empty soon.
+      MILLISECONDS.sleep(POLL_MILLIS + held.size() / 10);
+      held = session.getChildren(ZNODE, false);
+    }
+    for (String name : held) {
+      // Only while nobody can renew it. A dead reader then holds up no later epoch.
+      var unused =
+          HedgedSessions.commit(
+              session,
+              Op.check(EpochPointerState.ZNODE, announced),
+              Op.delete(ZNODE + "/" + name, -1));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package coref.cluster.voter;
+
+import com.google.common.collect.Sets;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.FailureDetector;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.zookeeper.admin.ZooKeeperAdmin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps five voters, and forgets members that are gone. It acts only beside ZooKeeper's leader, and
+ * each change names the version that it replaces, so a deposed steward changes no voter.
+ */
+final class EnsembleReconfigurer {
+  private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
+
+  /** How long a newcomer may take to start and to copy the tree, before another is tried. */
+  private static final Duration JOINING = Duration.ofMinutes(1);
+
+  private final NodeConfig node;
+  private final RecoveringQuorumPeer peer;
+  private final FailureDetector<NodeAddress> silentVoters;
+  private final FailureDetector<NodeAddress> silentNewcomers = new FailureDetector<>(JOINING);
+  private final FailureDetector<ClusterMember> downMembers;
+
+  private MembershipCache membership;
+
+  EnsembleReconfigurer(NodeConfig node, RecoveringQuorumPeer peer) {
+    this.node = node;
+    this.peer = peer;
+    this.silentVoters = new FailureDetector<>(node.lostAfter());
+    this.downMembers = new FailureDetector<>(node.lostAfter());
+  }
+
+  void step() {
+    try {
+      if (peer.status().filter(VoterStatus::leads).isEmpty()) {
+        silentVoters.forget();
+        silentNewcomers.forget();
+        downMembers.forget();
+        return;
+      }
+      if (membership == null) {
+        membership = new MembershipCache(ZooKeeperClients.connect(node));
+      }
+      ClusterMembers members = membership.get();
+      forgetLostMembers(members);
+      keepVoters(members);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not tend the voters: {}", e.toString());
+    }
+  }
+
+  private void forgetLostMembers(ClusterMembers members) throws IOException {
+    for (ClusterMember lost :
+        downMembers.tooLong(members.all().stream().filter(member -> !member.live()).toList())) {
+      LOG.warn("Node {} is lost, and no longer a member", lost.id());
+      membership.remove(lost);
+    }
+  }
+
+  private void keepVoters(ClusterMembers members) throws IOException {
+    VoterEnsemble now = peer.ensemble();
+    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(now, node.secret());
+    heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
+    Set<NodeAddress> lost = new HashSet<>();
+    lost.addAll(silentVoters.tooLong(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));
+    lost.addAll(
+        silentNewcomers.tooLong(
+            Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
+    VoterEnsemble next = next(now, members, heard.keySet(), lost);
+    if (!next.equals(now)) {
+      LOG.info(
+          "Changing the voters from {} to {}, with {} joining",
+          now.byId(),
+          next.byId(),
+          next.joining());
+      ZooKeeperClients.call(() -> reconfigure(now, next));
+    }
+  }
+
+  private byte[] reconfigure(VoterEnsemble now, VoterEnsemble next) throws Exception {
+    String self = node.address().hostAndPort(NodePort.VOTER_CLIENT);
+    try (ZooKeeperAdmin admin =
+        new ZooKeeperAdmin(self, ZooKeeperClients.SESSION_MILLIS, event -> {})) {
+      return admin.reconfigure(null, null, next.servers(), now.version(), null);
+    }
+  }
+
+  /**
+   * One step at a time. A newcomer joins without a vote, and gets one when it is level with the
+   * leader: with a vote before that, it would be as good as a second failure.
+   */
+  static VoterEnsemble next(
+      VoterEnsemble now, ClusterMembers members, Set<NodeAddress> serving, Set<NodeAddress> lost) {
+    List<NodeAddress> available = members.available().stream().map(ClusterMember::address).toList();
+    List<NodeAddress> spares = new ArrayList<>(available);
+    spares.removeAll(now.voters());
+    Optional<NodeAddress> leaving = leaving(now, members, lost);
+    boolean vacancy = leaving.isPresent() || now.size() < VoterEnsemble.VOTERS;
+
+    Optional<NodeAddress> newcomer = now.joining().values().stream().findAny();
+    if (newcomer.isPresent()) {
+      if (!vacancy || !spares.contains(newcomer.get()) || lost.contains(newcomer.get())) {
+        return now.without(newcomer.get());
+      }
+      VoterEnsemble promoted = leaving.map(now::without).orElse(now).promoted();
+      return serving.contains(newcomer.get()) ? ifSafe(now, promoted, serving) : now;
+    }
+    if (vacancy && !spares.isEmpty()) {
+      // At random, so that a spare whose voter cannot start is not chosen again and again.
+      Collections.shuffle(spares);
+      return now.joinedBy(spares.get(0));
+    }
+    // Without a spare, a node that is up would only be chosen again.
+    return leaving
+        .filter(voter -> now.size() > NodeConfig.COPIES && !available.contains(voter))
+        .map(voter -> ifSafe(now, now.without(voter), serving))
+        .orElse(now);
+  }
+
+  private static Optional<NodeAddress> leaving(
+      VoterEnsemble now, ClusterMembers members, Set<NodeAddress> lost) {
+    Stream<NodeAddress> draining =
+        members.all().stream().filter(ClusterMember::draining).map(ClusterMember::address);
+    return Stream.concat(lost.stream(), draining).filter(now.voters()::contains).findFirst();
+  }
+
+  /** Only those that vote already can confirm a change, so they must be a quorum after it too. */
+  private static VoterEnsemble ifSafe(
+      VoterEnsemble now, VoterEnsemble next, Set<NodeAddress> serving) {
+    long staying =
+        next.voters().stream().filter(now.voters()::contains).filter(serving::contains).count();
+    return staying >= next.quorum() ? next : now;
+  }
+}

@@ -1,0 +1,75 @@
+package coref.cluster.voter;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.config.StatusPort;
+import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
+import coref.cluster.zookeeper.VoterStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a leader resign that loses packets to every other voter. ZooKeeper would keep it for as
+ * long as enough get through now and then, and each transaction would take seconds.
+ *
+ * <p>A probe only opens a connection. The kernel answers that, so a busy voter does not fail it.
+ */
+final class LeaderConnectivityCheck {
+  static final Duration EVERY = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderConnectivityCheck.class);
+
+  /** If the whole network is bad, no other leader does better. */
+  private static final Duration BETWEEN_RESIGNATIONS = Duration.ofSeconds(20);
+
+  /** The outcomes of the last eight probes of one voter, a bit for each that failed. */
+  record ProbeHistory(int failures) {
+    static final ProbeHistory GOOD = new ProbeHistory(0);
+
+    ProbeHistory after(boolean answered) {
+      return new ProbeHistory((failures << 1 | (answered ? 0 : 1)) & 0xff);
+    }
+
+    /** One stall fails as many only if it is nearly long enough to end the term anyway. */
+    boolean isBad() {
+      return Integer.bitCount(failures) >= 3;
+    }
+  }
+
+  private final NodeConfig node;
+  private final RecoveringQuorumPeer peer;
+  private final Map<NodeAddress, ProbeHistory> links = new ConcurrentHashMap<>();
+  private long mayResignAtNanos = System.nanoTime();
+
+  LeaderConnectivityCheck(NodeConfig node, RecoveringQuorumPeer peer) {
+    this.node = node;
+    this.peer = peer;
+  }
+
+  void step() {
+    if (peer.status().filter(VoterStatus::leads).isEmpty()) {
+      links.clear();
+      return;
+    }
+    List<NodeAddress> others =
+        peer.ensemble().voters().stream().filter(it -> !it.equals(node.address())).toList();
+    for (NodeAddress other : others) {
+      links.putIfAbsent(other, ProbeHistory.GOOD);
+      var unused =
+          StatusPort.knock(other, NodePort.VOTER_STATUS)
+              .thenAccept(
+                  answered -> links.computeIfPresent(other, (at, link) -> link.after(answered)));
+    }
+    if (others.stream().map(links::get).allMatch(ProbeHistory::isBad)
+        && System.nanoTime() - mayResignAtNanos >= 0) {
+      LOG.warn("Packets to all other voters are being lost: check this node's network. Resigning");
+      mayResignAtNanos = System.nanoTime() + BETWEEN_RESIGNATIONS.toNanos();
+      peer.resign();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package coref.cluster.voter;
+
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
+import coref.cluster.patches.zookeeper.VoterFolder;
+import coref.cluster.zookeeper.TreeDigests;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a voter whose tree differs from that of a quorum, so that it starts again with an empty
+ * disk. The leader's word does not count for more than another's: the wrong tree may be its own.
+ */
+final class TreeDivergenceCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(TreeDivergenceCheck.class);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A follower that has its leader's tree need not ask. Now and then keeps the routes warm. */
+  private static final int ASK_ANYWAY_EVERY = 8;
+
+  private final NodeConfig node;
+  private final RecoveringQuorumPeer peer;
+  private final VoterFolder folder;
+  private long outvotedSince = NEVER;
+  private long steps;
+
+  TreeDivergenceCheck(NodeConfig node, RecoveringQuorumPeer peer, VoterFolder folder) {
+    this.node = node;
+    this.peer = peer;
+    this.folder = folder;
+  }
+
+  void step() {
+    try {
+      boolean due = ++steps % ASK_ANYWAY_EVERY == 0;
+      if (peer.status().filter(it -> due || it.leads() || it.agreement() != SAME).isPresent()) {
+        compare(peer.ensemble());
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not compare the voters' trees: {}", e.toString());
+    }
+  }
+
+  /** It takes two differences: a tree is not whole for the first moments after a snapshot. */
+  private void compare(VoterEnsemble ensemble) throws IOException {
+    Optional<TreeDigests> outvoting =
+        against(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
+    if (outvoting.isPresent() && outvoting.get().zxid() > outvotedSince) {
+      folder.setAsideAndHalt("the others', in " + outvoting.get());
+    }
+    outvotedSince = outvoting.map(TreeDigests::zxid).orElse(NEVER);
+  }
+
+  /**
+   * The digests, if they show this node to be wrong. Voters that have strayed prove nothing, since
+   * one bad log may have been sent to them all. Against such a voter the leader's word is enough.
+   */
+  static Optional<TreeDigests> against(
+      NodeAddress self, VoterEnsemble ensemble, Map<NodeAddress, VoterStatus> heard) {
+    List<NodeAddress> sound =
+        ensemble.voters().stream()
+            .filter(it -> heard.containsKey(it) && heard.get(it).agreement() != STRAYED)
+            .toList();
+    List<NodeAddress> leaders = sound.stream().filter(it -> heard.get(it).leads()).toList();
+    boolean strayed = heard.containsKey(self) && heard.get(self).agreement() == STRAYED;
+    return TreeDigests.of(heard)
+        .filter(
+            trees ->
+                trees.outvote(self, sound, ensemble.quorum())
+                    || (strayed && trees.outvote(self, leaders, 1)));
+  }
+}

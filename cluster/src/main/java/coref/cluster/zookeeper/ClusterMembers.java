@@ -1,0 +1,24 @@
+package coref.cluster.zookeeper;
+
+import coref.cluster.config.NodeAddress;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cluster's nodes as last heard. It may be stale, so nothing's safety may rest on it.
+ *
+ * @param all ordered by id
+ * @param voters where ZooKeeper runs: up to five nodes, replaced when they are lost or drained
+ */
+public record ClusterMembers(List<ClusterMember> all, List<NodeAddress> voters) {
+  static final ClusterMembers NONE = new ClusterMembers(List.of(), List.of());
+
+  public Optional<ClusterMember> get(String id) {
+    return all.stream().filter(member -> member.id().equals(id)).findAny();
+  }
+
+  /** Those that can be given new work. */
+  public List<ClusterMember> available() {
+    return all.stream().filter(member -> member.live() && !member.draining()).toList();
+  }
+}

@@ -1,0 +1,173 @@
+package coref.cluster.zookeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A cached view of the {@link ClusterMembers}: four watches, however large the cluster is. */
+public final class MembershipCache implements AutoCloseable {
+  static final String MEMBERS = "/coref/members";
+  static final String LIVE = "/coref/live";
+  static final String DRAINING = "/coref/draining";
+
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipCache.class);
+
+  /** Changes come in bursts, and every process hears of each. The more there are, the longer. */
+  private static final long GATHER_MILLIS = 200;
+
+  private static final long SPREAD_MILLIS_PER_MEMBER = 3;
+
+  private final CuratorFramework curator;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("members"));
+  private final List<Consumer<ClusterMembers>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final Watcher watcher = this::changed;
+  private final Map<String, List<String>> listed = new HashMap<>();
+
+  /** The folders whose listing is current: each has a watch that has not fired. */
+  private final Set<String> watched = ConcurrentHashMap.newKeySet();
+
+  private long watchingSession;
+  private volatile VoterEnsemble ensemble = VoterEnsemble.parse("");
+  private volatile ClusterMembers members = ClusterMembers.NONE;
+
+  /** Reads the members before it returns, if ZooKeeper can be reached. */
+  public MembershipCache(CuratorFramework curator) {
+    this.curator = curator;
+    curator.getConnectionStateListenable().addListener((client, state) -> refreshSoon());
+    refresh();
+  }
+
+  /** Costs nothing. Empty until ZooKeeper has been reached. */
+  public ClusterMembers get() {
+    return members;
+  }
+
+  /** Of version 0 until ZooKeeper has been reached. */
+  VoterEnsemble ensemble() {
+    return ensemble;
+  }
+
+  /** Calls the listener after each change, on the one thread that refreshes the view. */
+  public void onChange(Consumer<ClusterMembers> listener) {
+    listeners.add(listener);
+  }
+
+  /** Asks a node to hand its data and duties to the others, or takes that back. */
+  public void setDraining(String id, boolean draining) throws IOException {
+    if (draining) {
+      ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
+    } else {
+      ZooKeeperClients.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
+    }
+  }
+
+  /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
+  public void remove(ClusterMember member) throws IOException {
+    String znode = MEMBERS + "/" + ClusterMember.znode(member.id(), member.address());
+    ZooKeeperClients.call(() -> curator.delete().quietly().forPath(znode));
+    setDraining(member.id(), false);
+  }
+
+  private void changed(WatchedEvent event) {
+    if (event.getPath() != null) {
+      watched.remove(event.getPath());
+    }
+    refreshSoon();
+  }
+
+  private void refreshSoon() {
+    if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
+      long spread =
+          ThreadLocalRandom.current().nextLong(1 + SPREAD_MILLIS_PER_MEMBER * members.all().size());
+      var unused = thread.schedule(this::refresh, GATHER_MILLIS + spread, MILLISECONDS);
+    }
+  }
+
+  private synchronized void refresh() {
+    scheduled.set(false);
+    try {
+      ClusterMembers now = read();
+      if (!now.equals(members)) {
+        members = now;
+        listeners.forEach(listener -> listener.accept(now));
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not read the members", e);
+      refreshSoon();
+    }
+  }
+
+  private ClusterMembers read() throws IOException {
+    long session =
+        ZooKeeperClients.call(() -> curator.getZookeeperClient().getZooKeeper().getSessionId());
+    if (session != watchingSession) {
+      watched.clear();
+      watchingSession = session;
+    }
+    Set<String> live = Set.copyOf(listing(LIVE));
+    Set<String> draining = Set.copyOf(listing(DRAINING));
+    Map<String, ClusterMember> all = new TreeMap<>();
+    for (String znode : listing(MEMBERS)) {
+      String id = ClusterMember.idOf(znode);
+      all.put(
+          id,
+          new ClusterMember(
+              id, ClusterMember.addressOf(znode), live.contains(znode), draining.contains(id)));
+    }
+    byte[] config =
+        ZooKeeperClients.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());
+    ensemble = VoterEnsemble.parse(new String(config, UTF_8));
+    return new ClusterMembers(List.copyOf(all.values()), ensemble.voters());
+  }
+
+  private List<String> listing(String folder) throws IOException {
+    if (watched.add(folder)) {
+      try {
+        listed.put(folder, watch(folder));
+      } catch (IOException | RuntimeException e) {
+        watched.remove(folder);
+        throw e;
+      }
+    }
+    return listed.get(folder);
+  }
+
+  private List<String> watch(String folder) throws IOException {
+    return ZooKeeperClients.call(
+        () -> {
+          try {
+            return curator.getChildren().usingWatcher(watcher).forPath(folder);
+          } catch (KeeperException.NoNodeException e) {
+            ZooKeeperClients.ensure(curator, folder);
+            return curator.getChildren().usingWatcher(watcher).forPath(folder);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}

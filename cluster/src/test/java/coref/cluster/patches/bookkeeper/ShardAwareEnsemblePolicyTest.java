@@ -1,0 +1,80 @@
+package coref.cluster.patches.bookkeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.NodeAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.feature.SettableFeatureProvider;
+import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.BookieSocketAddress;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardAwareEnsemblePolicyTest {
+  private static final Map<String, byte[]> SEGMENT = ShardAwareEnsemblePolicy.forShard(4);
+
+  private final List<NodeAddress> nodes =
+      IntStream.range(0, 8).mapToObj(i -> new NodeAddress("127.0.0.1", 1000 + 100 * i)).toList();
+  private final List<BookieId> bookies = nodes.stream().map(Bookies::id).toList();
+  private final ShardAwareEnsemblePolicy ensembles = new ShardAwareEnsemblePolicy();
+
+  @BeforeEach
+  void start() {
+    ensembles.initialize(
+        LedgerClient.settings(),
+        Optional.empty(),
+        null,
+        SettableFeatureProvider.DISABLE_ALL,
+        NullStatsLogger.INSTANCE,
+        BookieSocketAddress.LEGACY_BOOKIEID_RESOLVER);
+    ensembles.onClusterChanged(Set.copyOf(bookies), Set.of());
+    ensembles.prefer(shard -> nodes.subList(shard, shard + 2));
+  }
+
+  private List<BookieId> ensemble(Set<BookieId> excluded) throws BKException {
+    return ensembles.newEnsemble(3, 3, 3, SEGMENT, new HashSet<>(excluded)).getResult();
+  }
+
+  @Test
+  void aSegmentGoesToItsServersAndAThirdBookie() throws BKException {
+    for (int i = 0; i < 100; i++) {
+      assertThat(ensemble(Set.of()))
+          .hasSize(3)
+          .doesNotHaveDuplicates()
+          .containsAll(bookies.subList(4, 6));
+    }
+  }
+
+  @Test
+  void theThirdCopiesOfAShardAreSpreadOverItsNeighboursAlone() throws BKException {
+    Set<BookieId> thirds = new HashSet<>();
+    for (int i = 0; i < 200; i++) {
+      thirds.add(ensemble(Set.of()).get(2));
+    }
+    assertThat(thirds).containsExactlyInAnyOrder(bookies.get(6), bookies.get(7), bookies.get(0));
+  }
+
+  @Test
+  void aServerThatIsDownOrSlowIsPassedOver() throws BKException {
+    ensembles.onClusterChanged(Set.copyOf(bookies.subList(0, 5)), Set.of());
+    assertThat(ensemble(Set.of(bookies.get(4)))).hasSize(3).isSubsetOf(bookies.subList(0, 4));
+  }
+
+  @Test
+  void aLostCopyIsRebuiltOnTheServerThatLacksIt() throws BKException {
+    List<BookieId> old = List.of(bookies.get(0), bookies.get(4), bookies.get(7));
+    for (int i = 0; i < 100; i++) {
+      var next = ensembles.replaceBookie(3, 3, 3, SEGMENT, old, old.get(0), new HashSet<>());
+      assertThat(next.getResult()).isEqualTo(bookies.get(5));
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package coref.cluster.patches.zookeeper;
+
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
+import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.VoterStatus.DigestAgreement;
+import coref.cluster.zookeeper.VoterStatus.LogPosition;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** As heard by voter 1 of five. {@link RecoveryModelTest} checks that the rule is safe. */
+class RecoveryQuorumTest {
+  private static final VoterEnsemble FIVE =
+      VoterEnsemble.founders(
+          IntStream.range(0, 5).mapToObj(i -> new NodeAddress("h" + i, 100)).toList());
+  private static final LogPosition WRITTEN = new LogPosition(3, 30);
+  private static final Optional<LogPosition> NO_ROLL_CALL = Optional.empty();
+
+  private static VoterStatus looking(
+      long id, LogPosition history, boolean heardAll, DigestAgreement tree) {
+    return new VoterStatus(
+        id, FIVE, history, 0, NOBODY, false, heardAll, false, tree, new TreeMap<>());
+  }
+
+  private static VoterStatus restarted(long id) {
+    return looking(id, WRITTEN, false, SAME);
+  }
+
+  private static VoterStatus empty(long id) {
+    return looking(id, LogPosition.EMPTY, false, SAME);
+  }
+
+  private static VoterStatus afterRollCall(long id) {
+    return looking(id, LogPosition.EMPTY, true, SAME);
+  }
+
+  /** Level with voter 5. */
+  private static VoterStatus running(long id) {
+    return new VoterStatus(id, FIVE, WRITTEN, 3, 5, true, false, true, SAME, new TreeMap<>());
+  }
+
+  private static RecoveryQuorum heard(VoterStatus... voters) {
+    return RecoveryQuorum.of(FIVE, 1, List.of(voters), Set.of());
+  }
+
+  @Test
+  void aLeaderAndTwoOtherFollowersAreEnoughAndOneIsNot() {
+    assertThat(heard(running(3), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isTrue();
+    assertThat(heard(running(1), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
+  }
+
+  @Test
+  void aNewcomerWithoutAVoteIsNoWitness() {
+    assertThat(heard(running(4), running(5), running(77)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
+  }
+
+  @Test
+  void aFollowerOfAnotherLeaderIsNoWitness() {
+    VoterStatus elsewhere =
+        new VoterStatus(3, FIVE, WRITTEN, 3, 2, true, false, true, SAME, new TreeMap<>());
+    assertThat(heard(elsewhere, running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+        .isFalse();
+  }
+
+  @Test
+  void aLeaderBehindAnyWitnessIsNotVouchedFor() {
+    VoterStatus laterWrite = looking(2, new LogPosition(3, 31), false, SAME);
+    RecoveryQuorum ahead = heard(laterWrite, restarted(3), restarted(4), restarted(5));
+    assertThat(ahead.vouchFor(restarted(5), ahead.rollCall())).isFalse();
+    RecoveryQuorum behind = heard(empty(2), restarted(3), restarted(4), restarted(5));
+    assertThat(behind.vouchFor(restarted(5), behind.rollCall())).isTrue();
+  }
+
+  @Test
+  void aRollCallNeedsAllAndNoLeader() {
+    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).rollCall())
+        .contains(LogPosition.EMPTY);
+    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).rollCall()).contains(WRITTEN);
+    assertThat(heard(empty(2), empty(3), empty(4), running(5)).rollCall()).isEmpty();
+
+    RecoveryQuorum three = heard(restarted(3), restarted(4), restarted(5));
+    assertThat(three.rollCall()).isEmpty();
+    assertThat(three.awaited()).containsExactly(FIVE.byId().get(2L));
+  }
+
+  @Test
+  void aVoterThatIsDeclaredLostIsNotAwaitedButIsBelievedIfItAnswers() {
+    Set<NodeAddress> lost = Set.of(FIVE.byId().get(2L));
+    assertThat(RecoveryQuorum.of(FIVE, 1, List.of(empty(3), empty(4), empty(5)), lost).rollCall())
+        .contains(LogPosition.EMPTY);
+    List<VoterStatus> all = List.of(restarted(2), empty(3), empty(4), empty(5));
+    assertThat(RecoveryQuorum.of(FIVE, 1, all, lost).rollCall()).contains(WRITTEN);
+  }
+
+  @Test
+  void noBallotIsCastWhileTheVoterWithTheNewestHistoryIsAway() {
+    Optional<LogPosition> rollCall = Optional.of(WRITTEN);
+    assertThat(heard(empty(2), empty(3), empty(4)).offerLeader(empty(1), rollCall)).isFalse();
+    assertThat(heard(empty(2), restarted(5)).offerLeader(empty(1), rollCall)).isTrue();
+    assertThat(heard(empty(2), empty(3)).offerLeader(restarted(1), rollCall)).isTrue();
+  }
+
+  @Test
+  void foundersVoteOnlyOnceEachHasHeardAll() {
+    VoterStatus[] three = {afterRollCall(3), afterRollCall(4), afterRollCall(5)};
+    assertThat(heard(three).readyAfterRollCall()).isFalse();
+    assertThat(heard(empty(2), three[0], three[1], three[2]).readyAfterRollCall()).isFalse();
+    assertThat(heard(afterRollCall(2), three[0], three[1], three[2]).readyAfterRollCall()).isTrue();
+    assertThat(heard(running(5)).readyAfterRollCall()).isTrue();
+  }
+
+  @Test
+  void aDiskCanGoOnlyIfThreeOthersHaveSoundTrees() {
+    VoterStatus strayed = looking(3, WRITTEN, true, STRAYED);
+    assertThat(heard(restarted(3), restarted(4), running(5)).canDoWithoutSelf()).isTrue();
+    assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDoWithoutSelf()).isFalse();
+  }
+}

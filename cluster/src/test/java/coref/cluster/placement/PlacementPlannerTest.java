@@ -1,0 +1,126 @@
+package coref.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.placement.ShardPlacement.Replicas;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+  private static final int SHARDS = 32;
+
+  @Test
+  void copiesAndTasksStayEvenWhileNodesComeAndGo() {
+    long seed = new Random().nextLong();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    ShardPlacement placement = ShardPlacement.unplaced(1 + random.nextInt(100));
+    List<String> nodes = nodes(5);
+    for (int step = 0; step < 100; step++) {
+      if (nodes.size() > 3 && random.nextBoolean()) {
+        nodes.remove(random.nextInt(nodes.size()));
+      } else {
+        nodes.add("new" + step);
+      }
+      placement = loaded(PlacementPlanner.plan(placement, nodes));
+
+      assertThat(placement.copies())
+          .allSatisfy(
+              c -> assertThat(c.holders()).hasSize(2).doesNotHaveDuplicates().isSubsetOf(nodes));
+      IntSummaryStatistics copies = counts(placement, Replicas::holders, nodes);
+      assertThat(copies.getMax() - copies.getMin()).isLessThanOrEqualTo(1);
+      assertThat(counts(placement, c -> c.planned().subList(0, 1), nodes).getMax())
+          .isEqualTo((placement.shards() + nodes.size() - 1) / nodes.size());
+    }
+  }
+
+  @Test
+  void aNewNodeTakesItsShareAndNothingElseMoves() {
+    ShardPlacement before = settledOn(nodes(7));
+    ShardPlacement after = PlacementPlanner.plan(before, nodes(8));
+    assertThat(after.byNode(Replicas::joining)).containsOnlyKeys("n7");
+    assertThat(after.keptBy("n7")).hasSize(2 * SHARDS / 8);
+  }
+
+  @Test
+  void onlyTheCopiesOfALostNodeAreFetchedAgain() {
+    ShardPlacement before = settledOn(nodes(8));
+    ShardPlacement after = PlacementPlanner.plan(before, nodes(7));
+    assertThat(after.byNode(Replicas::joining).values().stream().flatMap(Set::stream))
+        .containsExactlyInAnyOrderElementsOf(before.keptBy("n7"));
+  }
+
+  @Test
+  void aNodeThatReturnsBeforeItsShardsHaveMovedKeepsThem() {
+    ShardPlacement away = PlacementPlanner.plan(settledOn(nodes(8)), nodes(7));
+    assertThat(PlacementPlanner.plan(away, nodes(8)).byNode(Replicas::joining)).isEmpty();
+  }
+
+  @Test
+  void aLostNodesTasksSpreadOverTheOthers() {
+    List<List<String>> survivors =
+        settledOn(nodes(8)).copies().stream()
+            .map(copies -> copies.holders().stream().filter(node -> !node.equals("n0")).toList())
+            .toList();
+    List<String> runners =
+        TaskAssigner.balance(survivors, node -> 1).stream().map(nodes -> nodes.get(0)).toList();
+    for (String node : nodes(8)) {
+      assertThat(runners.stream().filter(node::equals).count()).isLessThanOrEqualTo(5);
+    }
+  }
+
+  @Test
+  void aHolderGivesWayOnlyToANodeThatHasLoadedTheShard() {
+    ShardPlacement placement =
+        new ShardPlacement(List.of(new Replicas(List.of("a", "b"), List.of("a", "b"))));
+    placement = PlacementPlanner.plan(placement, List.of("c", "d"));
+    assertThat(placement.holders(0)).containsExactly("a", "b");
+
+    placement = placement.loadedBy("d", Set.of(0), node -> !node.equals("a"));
+    assertThat(placement.holders(0)).containsExactly("d", "b");
+
+    placement = placement.loadedBy("c", Set.of(0), node -> true);
+    assertThat(placement.holders(0)).containsExactlyInAnyOrder("c", "d");
+    assertThat(placement.keptBy("b")).isEmpty();
+  }
+
+  @Test
+  void aLargePlacementIsStoredInAFewBytesAShard() throws IOException {
+    ShardPlacement large = loaded(PlacementPlanner.plan(ShardPlacement.unplaced(1200), nodes(300)));
+    byte[] bytes = PlacementCache.encode(large);
+    assertThat(bytes).hasSizeLessThan(12 * large.shards());
+    assertThat(PlacementCache.decode(bytes)).isEqualTo(large);
+  }
+
+  private static List<String> nodes(int count) {
+    return new ArrayList<>(IntStream.range(0, count).mapToObj(i -> "n" + i).toList());
+  }
+
+  private static ShardPlacement settledOn(List<String> nodes) {
+    return loaded(PlacementPlanner.plan(ShardPlacement.unplaced(SHARDS), nodes));
+  }
+
+  private static ShardPlacement loaded(ShardPlacement placement) {
+    for (var joining : placement.byNode(Replicas::joining).entrySet()) {
+      placement = placement.loadedBy(joining.getKey(), joining.getValue(), node -> true);
+    }
+    return placement;
+  }
+
+  private static IntSummaryStatistics counts(
+      ShardPlacement placement, Function<Replicas, List<String>> role, Collection<String> nodes) {
+    Map<String, Set<Integer>> shards = placement.byNode(role);
+    return nodes.stream()
+        .mapToInt(n -> shards.getOrDefault(n, Set.of()).size())
+        .summaryStatistics();
+  }
+}

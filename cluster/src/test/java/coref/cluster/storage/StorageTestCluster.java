@@ -1,0 +1,186 @@
+package coref.cluster.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.node.LocalCluster;
+import coref.cluster.node.NodeSupervisor;
+import coref.cluster.zookeeper.NodeStatus;
+import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.apache.curator.framework.CuratorFramework;
+
+/** A cluster of real processes that only stores: supervisors, voters and bookies. */
+final class StorageTestCluster implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofMinutes(4);
+  private static final List<String> MAIN = List.of(StorageTestCluster.class.getName());
+  private static final String LEADER = "/test/leader";
+
+  final LocalCluster cluster;
+
+  private final int lostAfterSeconds;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  StorageTestCluster(Path dir, int lostAfterSeconds) {
+    this.cluster = new LocalCluster(dir);
+    this.lostAfterSeconds = lostAfterSeconds;
+  }
+
+  /** A node's process. */
+  public static void main(String[] args) throws Exception {
+    NodeSupervisor.run(NodeConfig.read(Path.of(args[0])), node -> List.of());
+  }
+
+  /** Starts so many nodes, and waits for their bookies. */
+  void up(int nodes) throws Exception {
+    plan(nodes);
+    cluster.start(MAIN);
+    cluster.await(node -> true, PATIENCE);
+    awaitBookies(cluster.nodes());
+  }
+
+  void plan(int nodes) throws IOException {
+    cluster.plan(
+        new LocalCluster.Settings(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()));
+  }
+
+  void awaitVoters(int serving) throws Exception {
+    NodeConfig first = node(0);
+    await(
+        "every voter",
+        () ->
+            VoterStatus.askAll(VoterEnsemble.known(first), first.secret()).values().stream()
+                    .filter(VoterStatus::serving)
+                    .count()
+                == serving);
+  }
+
+  void awaitBookies(List<NodeConfig> nodes) throws Exception {
+    try (LedgerClient ledgers = retry(() -> LedgerClient.connect(nodes.get(0)))) {
+      for (NodeConfig node : nodes) {
+        await(
+            "the bookie of " + node.id(),
+            () -> new LedgerInventory(ledgers).writable(node.address()));
+      }
+    }
+  }
+
+  NodeConfig node(int index) throws IOException {
+    return cluster.nodes().get(index);
+  }
+
+  void start(int... nodes) throws IOException {
+    for (int node : nodes) {
+      cluster.start(node(node), MAIN);
+    }
+  }
+
+  void kill(int... nodes) throws Exception {
+    for (int node : nodes) {
+      cluster.kill(node(node));
+    }
+  }
+
+  NodeStatus status(int node) throws Exception {
+    return retry(() -> cluster.status(node(node)).orElseThrow(() -> new IOException("no answer")));
+  }
+
+  long pid(int node, String child) throws Exception {
+    return status(node).children().get(child);
+  }
+
+  /** Sends a signal to a process, or to a process group if the number is negative. */
+  static void signal(String signal, long pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  CuratorFramework curator(int node) throws Exception {
+    CuratorFramework curator = ZooKeeperClients.connect(node(node));
+    opened.add(curator);
+    return curator;
+  }
+
+  /** The storage as a process on this node has it. */
+  ClusterStorage storage(int node) throws Exception {
+    ClusterStorage storage = ClusterStorage.open(node(node), curator(node));
+    opened.add(storage);
+    return storage;
+  }
+
+  /** The same, as a distributor that is never deposed. */
+  Storage leading(ClusterStorage storage) throws Exception {
+    CuratorFramework curator = curator(0);
+    retry(
+        () -> {
+          ZooKeeperClients.ensure(curator, LEADER);
+          return storage.pointer().latest();
+        });
+    return storage.ledBy(LEADER);
+  }
+
+  /** Repeats a call that may fail while the cluster mends itself. */
+  static <T> T retry(Callable<T> call) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return call.call();
+      } catch (IOException | ExecutionException e) {
+        if (System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  static void await(String what, Callable<Boolean> condition) throws Exception {
+    retry(
+        () -> {
+          if (!condition.call()) {
+            throw new IOException("Gave up waiting for " + what);
+          }
+          return null;
+        });
+  }
+
+  @Override
+  public void close() throws Exception {
+    for (NodeConfig node : cluster.nodes()) {
+      cluster.kill(node);
+    }
+    closeAll(opened);
+  }
+
+  /** At once, since each waits a moment for a server that is gone. */
+  static void closeAll(List<? extends AutoCloseable> clients) throws InterruptedException {
+    List<Thread> closers = new ArrayList<>();
+    for (AutoCloseable client : clients) {
+      closers.add(
+          new Thread(
+              new FutureTask<>(
+                  () -> {
+                    client.close();
+                    return null;
+                  })));
+    }
+    closers.forEach(Thread::start);
+    for (Thread closer : closers) {
+      closer.join();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package coref.distributor;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.KeyRange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.stages.admission.MentionInput;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.LongSummaryStatistics;
+
+/**
+ * Counts a source's items and the pending mentions in a range, and finds their least and greatest
+ * key. It looks at nothing but ids, so no mention's text can make it fail.
+ */
+record CountInputStage(MentionInput source, KeyRange pending, long retryRequests) implements Stage {
+  /** How many items there are, and the narrowest range that holds them all. */
+  record Result(long items, KeyRange keys) {}
+
+  Result runOn(Workers workers) {
+    LongSummaryStatistics all = new LongSummaryStatistics();
+    for (byte[] note : workers.run(this).notes()) {
+      ByteReader in = new ByteReader(note);
+      all.combine(new LongSummaryStatistics(in.varint(), in.fixed64(), in.fixed64(), 0));
+    }
+    return new Result(
+        all.getCount(),
+        all.getCount() == 0 ? KeyRange.NONE : KeyRange.around(all.getMin(), all.getMax()));
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    LongSummaryStatistics keys = new LongSummaryStatistics();
+    source.read(
+        shard.index(),
+        shard.sharding().shards(),
+        mention -> keys.accept(MentionInput.keyOf(mention)),
+        ruling -> keys.accept(MentionInput.keyOf(ruling)));
+    if (!pending.equals(KeyRange.NONE)) {
+      QuarantineEntry.forEachPending(shard, pending, retryRequests, keys);
+    }
+    tally.note(
+        new ByteWriter()
+            .varint(keys.getCount())
+            .fixed64(keys.getMin())
+            .fixed64(keys.getMax())
+            .toBytes());
+  }
+}

@@ -1,0 +1,187 @@
+package coref.distributor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.ResolutionState;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Lets a burst of mentions arrive before the log is cut. An epoch that began with a day's first
+ * request, or without its last, would cost seconds however little it held. A burst that fills an
+ * epoch is not waited for any longer: the rest of it arrives while that epoch runs.
+ */
+final class CutDebouncer {
+  /** More than this in one window is a burst. A steady feed stays below. */
+  private static final int MENTIONS_A_WINDOW = 500;
+
+  /** A cluster of more shards than this has larger feeds, in proportion. */
+  private static final int SHARDS = 32;
+
+  /**
+   * For each shard, in one window. That is more than twice what epochs can resolve, so it soon
+   * fills the backlog, and waiting for that costs little beside the epoch to come.
+   */
+  private static final int FLOOD = 250;
+
+  static final int FLOODED_WINDOWS = 120;
+
+  /** A request that a busy gateway holds can be this far behind the others. */
+  private static final int QUIET_WINDOWS = 4;
+
+  /** After a few mentions out of the blue, to see whether they begin a burst. */
+  private static final int FIRST_WINDOWS = 2;
+
+  static final int MOST_WINDOWS = 40;
+
+  /** Nearly all that the gateways take. */
+  private static final double EPOCHS_OF_A_LOAD = 1.75;
+
+  /**
+   * For how many full epochs a load's model is made: about half of what a node's disk holds. A load
+   * of under a third of that ends in a refit, which at that size is cheap.
+   */
+  private static final int EPOCHS_AHEAD = 12;
+
+  /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */
+  private static final double MIN_LOAD_GROWTH = 0.125;
+
+  /** A bulk load's log has many streams, and its rate varies from one window to the next. */
+  private static final int WINDOWS_A_BULK_LOOK = 10;
+
+  private static final int MAX_BULK_LOOKS = 150;
+
+  private static final int EPOCH_TO_WAIT = 25;
+  private static final int WINDOWS_FOR_A_RETRY = 8;
+
+  private final IngestLog log;
+  private final Duration window;
+  private final InferenceSettings search;
+  private boolean wasBurst;
+
+  /** How long to wait for the feeds that the last epoch kept out. */
+  private long retryMillis;
+
+  /**
+   * How long the log has grown unwatched during the last epoch; zero once the loop has been idle.
+   */
+  private Duration unwatchedFor = Duration.ZERO;
+
+  CutDebouncer(IngestLog log, Duration window, InferenceSettings search) {
+    this.log = log;
+    this.window = window;
+    this.search = search;
+  }
+
+  /**
+   * After a burst's epoch, the next waits for the feeds that it kept out, which try again every
+   * second or so. The longer it took, the likelier there are some, and the less a wait matters.
+   */
+  void published(Duration epoch) {
+    unwatchedFor = epoch;
+    long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
+    retryMillis = wasBurst ? Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()) : 0;
+  }
+
+  void idle() {
+    unwatchedFor = Duration.ZERO;
+    retryMillis = 0;
+  }
+
+  /**
+   * The size of corpus to make a new model for if this cut begins a load, and otherwise 0.
+   *
+   * <p>A load is recognised when the corpus first fills an epoch, in however many cuts, and its
+   * feeds go on. This waits to see, since a model that is made for a load does not suit a corpus
+   * that ends here. It must not depend on the feeds' speed: on a large cluster they cannot fill an
+   * epoch before the log is cut.
+   */
+  long expectedCorpus(Cut published, ResolutionState held, Cut cut, int shards)
+      throws IOException, InterruptedException {
+    long added = cut.mentionsSince(published);
+    boolean expected = held.model() != null && held.model().madeFor() > held.mentions();
+    boolean begins =
+        !expected
+            && search.passes(held.mentions(), shards) == 1
+            && search.isFull(held.mentions() + added, shards)
+            && added >= MIN_LOAD_GROWTH * held.mentions()
+            && goesOn(cut, held.mentions() + added, shards);
+    return begins ? EPOCHS_AHEAD * search.fullMentions() * shards : 0;
+  }
+
+  /** Whether the burst outlasts the wait, or brings the corpus to most of two full epochs. */
+  private boolean goesOn(Cut cut, long corpus, int shards)
+      throws IOException, InterruptedException {
+    int quiet = 0;
+    for (int windows = 0; windows < MOST_WINDOWS; windows++) {
+      if (search.isFull((long) (corpus / EPOCHS_OF_A_LOAD), shards)) {
+        return true;
+      }
+      if (quiet == WINDOWS_FOR_A_RETRY + QUIET_WINDOWS) {
+        return false;
+      }
+      Thread.sleep(window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      corpus += cut.mentionsSince(before);
+      quiet = cut.mentionsSince(before) <= steady(shards) ? quiet + 1 : 0;
+    }
+    return true;
+  }
+
+  private static long steady(int shards) {
+    return (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
+  }
+
+  /**
+   * Only in a bulk load can a cut be larger than two epochs. What it leaves to the next cut costs a
+   * third more, so it waits for as long as the feeds are fast. The gateways' limit ends that.
+   */
+  private Cut awaitBulk(Cut published, Cut cut, int shards)
+      throws IOException, InterruptedException {
+    boolean fast = search.passes(cut.mentionsSince(published), shards) > 2;
+    for (int looks = 0; fast && looks < MAX_BULK_LOOKS; looks++) {
+      Thread.sleep(WINDOWS_A_BULK_LOOK * window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      fast = cut.mentionsSince(before) >= (long) WINDOWS_A_BULK_LOOK * FLOOD * shards;
+    }
+    return cut;
+  }
+
+  /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
+  Cut awaitEnd(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
+    if (window.isZero()) {
+      return cut;
+    }
+    if (search.isFull(cut.mentionsSince(published), shards)) {
+      wasBurst = true;
+      return awaitBulk(published, cut, shards);
+    }
+    MILLISECONDS.sleep(retryMillis);
+    long unwatched = unwatchedFor.dividedBy(window);
+    long steady = steady(shards);
+    boolean goesOn = unwatched > 0 && !wasBurst;
+    wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
+    int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;
+    int flooded = 0;
+    for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS + flooded; windows++) {
+      Thread.sleep(window.toMillis());
+      Cut before = cut;
+      cut = log.cut(before);
+      boolean quiet = cut.mentionsSince(before) <= steady;
+      if (cut.mentionsSince(before) >= (long) FLOOD * shards) {
+        flooded = Math.min(flooded + 1, FLOODED_WINDOWS);
+      }
+      wasBurst |= !quiet;
+      wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
+      if (search.isFull(cut.mentionsSince(published), shards)) {
+        break;
+      }
+    }
+    return cut;
+  }
+}

@@ -1,0 +1,154 @@
+package coref.distributor;
+
+import coref.store.Storage;
+import coref.store.Storage.UnreadableData;
+import coref.store.log.Cut;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.DataLoss.Kind;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the stored {@link DataLoss} up to date. It has a thread of its own, so that the status is
+ * true while an attempt at an epoch is still waiting for what is gone.
+ */
+final class DataLossMonitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataLossMonitor.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  /** A rebuild reads the whole corpus, so nodes that are only restarting get this long. */
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Storage storage;
+  private final Thread thread = new Thread(this::repeat, "damage-monitor");
+  private volatile Manifest newest;
+  private volatile DataLoss found = DataLoss.NONE;
+
+  private volatile long undamagedAtNanos = System.nanoTime();
+
+  /** Null until this distributor has stored any. */
+  private DataLoss stored;
+
+  DataLossMonitor(Storage storage) {
+    this.storage = storage;
+  }
+
+  void start() {
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /**
+   * Takes note of the newest snapshot, and returns the damage that its successor has to deal with.
+   */
+  DataLoss saw(Manifest published) {
+    newest = published;
+    DataLoss last = found;
+    if (last.irreplaceable().isEmpty()
+        && last.ledgers().stream().anyMatch(ledger -> !ledger.downNodes().isEmpty())
+        && System.nanoTime() - undamagedAtNanos < RESTART_TIMEOUT.toNanos()) {
+      return DataLoss.NONE;
+    }
+    if (last.ledgers().isEmpty() || last.epoch() == published.epoch()) {
+      return last;
+    }
+    // Epochs can succeed for a while beside a lost segment. The log has been read, since they did.
+    Map<Long, DataLoss.LostLedger> needed = blobsOf(published);
+    return new DataLoss(
+        published.epoch(),
+        last.ledgers().stream()
+            .filter(ledger -> ledger.kind() != Kind.LOG && needed.containsKey(ledger.id()))
+            .toList());
+  }
+
+  private void repeat() {
+    try {
+      while (true) {
+        Thread.sleep(INTERVAL.toMillis());
+        try {
+          check();
+        } catch (IOException | RuntimeException e) {
+          LOG.info("could not look for lost ledgers: {}", e.toString());
+        }
+      }
+    } catch (InterruptedException | DeposedException e) {
+      LOG.debug("the search for lost ledgers ends: {}", e.toString());
+    }
+  }
+
+  private void check() throws IOException, DeposedException {
+    Manifest snapshot = newest;
+    if (snapshot == null) {
+      return;
+    }
+    DataLoss now = storage.suspectsDamage() ? find(snapshot) : DataLoss.NONE;
+    if (now.ledgers().isEmpty()) {
+      undamagedAtNanos = System.nanoTime();
+    }
+    if (!now.equals(stored)) {
+      EpochPointer pointer = storage.pointer();
+      if (!now.ledgers().isEmpty()) {
+        LOG.error("{} They are {}", now.advice(), now.ledgers());
+      } else if (!pointer.consent().equals(DataLoss.SalvageConsent.NONE)) {
+        pointer.consent(DataLoss.SalvageConsent.NONE);
+      }
+      if (stored != null || !now.equals(pointer.damage())) {
+        pointer.record(now);
+      }
+      stored = now;
+    }
+    // Last, so that the status lists the ledgers before epochs are said to wait for them.
+    found = now;
+  }
+
+  private DataLoss find(Manifest snapshot) throws IOException {
+    Map<Long, DataLoss.LostLedger> blobs = blobsOf(snapshot);
+    Cut cut = storage.log().cut(snapshot.cut());
+    List<DataLoss.LostLedger> ledgers = new ArrayList<>();
+    for (UnreadableData it :
+        storage.findUnreadable(Set.copyOf(blobs.keySet()), snapshot.cut(), cut)) {
+      if (it.isStream()) {
+        long waiting = cut.of(it.id()).mentions() - snapshot.cut().of(it.id()).mentions();
+        ledgers.add(new DataLoss.LostLedger(it.id(), Kind.LOG, null, waiting, it.downNodes()));
+      } else {
+        DataLoss.LostLedger blob = blobs.get(it.id());
+        ledgers.add(
+            new DataLoss.LostLedger(it.id(), blob.kind(), blob.shard(), null, it.downNodes()));
+      }
+    }
+    return ledgers.isEmpty() ? DataLoss.NONE : new DataLoss(snapshot.epoch(), ledgers);
+  }
+
+  private static Map<Long, DataLoss.LostLedger> blobsOf(Manifest snapshot) {
+    Map<Long, DataLoss.LostLedger> blobs = new TreeMap<>();
+    for (int shard = 0; shard < snapshot.sharding().shards(); shard++) {
+      for (Segment segment : snapshot.segments().get(shard)) {
+        Kind kind = segment.family() == TableFamily.RECORD ? Kind.RECORD : Kind.DERIVED;
+        blobs.put(
+            segment.blob(), new DataLoss.LostLedger(segment.blob(), kind, shard, null, List.of()));
+      }
+    }
+    for (String address : snapshot.resolution().modelAddresses()) {
+      long model = Manifest.blobOfModel(address);
+      blobs.put(model, new DataLoss.LostLedger(model, Kind.DERIVED, null, null, List.of()));
+    }
+    return blobs;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+}

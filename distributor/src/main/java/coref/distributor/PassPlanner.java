@@ -1,0 +1,246 @@
+package coref.distributor;
+
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.KeyRange;
+import coref.store.snapshot.EpochAttempts.BlamedScope;
+import coref.store.snapshot.PassScope;
+import coref.store.snapshot.PassScope.Kind;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides in which passes one attempt takes an epoch's work. A cut never shrinks, so work that
+ * overflows or keeps failing is bisected, and the mentions that fail alone are quarantined.
+ *
+ * <p>A lost executor looks the same whether a mention killed it or its node died. So a share is
+ * blamed only for a failure that follows a successful <i>control</i>: a pass that reads the log and
+ * writes to the storage, but resolves no mention. An outage fails the control, and shrinks nothing.
+ *
+ * <p>The blame is in the {@link AttemptLog}, so the next attempt, or the next distributor, goes
+ * straight to the shares that are still in question. After {@value #MAX_BLAMES} failures the shares
+ * that still fail are quarantined whole, so that the epoch is published. The following epochs go on
+ * bisecting those.
+ */
+final class PassPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(PassPlanner.class);
+
+  /** So many failures are simply repeated, since most are a node that died. */
+  private static final int UNEXAMINED_FAILURES = 2;
+
+  /** After so many passes, one that fails is repeated alone, and not with the whole attempt. */
+  private static final int PASSES_WORTH_KEEPING = 3;
+
+  /** For the cut, and as many for the quarantine. */
+  private static final int MAX_BLAMES = 16;
+
+  /** A mention is quarantined when it has failed alone so often. */
+  private static final int BLAMES_ALONE = 2;
+
+  /** Runs passes, each on what the successful ones before it have built. */
+  interface PassRunner {
+    /** Only the last pass takes up a request for a refit, and lists the epoch's changes. */
+    void run(PassScope share, String error, boolean last) throws IOException;
+
+    /** Throws unless the infrastructure works. It keeps nothing. */
+    void control() throws IOException;
+
+    CountInputStage.Result census(PassScope share) throws IOException;
+
+    /** Hears of a failure after which the attempt goes on. */
+    void failed();
+  }
+
+  private final PassRunner runner;
+  private final AttemptLog log;
+  private final Deque<PassScope> queue = new ArrayDeque<>();
+  private int passes;
+  private int completed;
+  private int failuresAtControl;
+  private boolean quarantineShrank;
+
+  PassPlanner(PassRunner runner, AttemptLog log) {
+    this.runner = runner;
+    this.log = log;
+  }
+
+  /** Takes the cut in at least so many passes, after any pending mentions of the quarantine. */
+  void run(int passes, boolean anyPending) throws IOException {
+    this.passes = passes;
+    if (anyPending) {
+      queue.add(PassScope.of(Kind.RETRIED, KeyRange.ALL));
+      takeAll();
+    }
+    for (int pass = 0; pass < passes; pass++) {
+      queue.add(new PassScope(Kind.ORDINARY, KeyRange.ALL, pass, passes));
+    }
+    if (!takeAll()) {
+      queue.add(PassScope.of(Kind.CLOSING, KeyRange.NONE));
+      takeAll();
+    }
+  }
+
+  /** Empties the queue. Returns whether the epoch's last pass has run. */
+  private boolean takeAll() throws IOException {
+    boolean closed = false;
+    while (!queue.isEmpty()) {
+      PassScope share = queue.pop();
+      boolean examining = log.current().failures() >= UNEXAMINED_FAILURES;
+      if (examining && failuresAtControl < log.current().failures()) {
+        log.running(null);
+        runner.control();
+        failuresAtControl = log.current().failures();
+      }
+      closed = blamesOn(share).isEmpty() ? attempt(share, examining) : narrow(share);
+    }
+    return closed;
+  }
+
+  /** Returns whether this was the epoch's last pass, and succeeded. */
+  private boolean attempt(PassScope share, boolean onTrial) throws IOException {
+    boolean last = queue.isEmpty() && mayBeLast(share.kind());
+    log.running(onTrial ? share : null);
+    try {
+      if (!runUnlessTooLarge(share, last)) {
+        return false;
+      }
+      log.running(null);
+      if (++completed < passes) {
+        LOG.info("epoch {}: pass {} of {} is done", log.current().epoch(), completed, passes);
+      }
+      quarantineShrank |= share.kind() == Kind.RETRIED;
+      return last;
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
+      if ((!onTrial && completed < PASSES_WORTH_KEEPING)
+          || e instanceof CancellationException
+          || Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      LOG.warn("epoch {}: {} has failed", log.current().epoch(), share, e);
+      log.failed(e);
+      runner.failed();
+      queue.push(share);
+      return false;
+    }
+  }
+
+  private static boolean mayBeLast(Kind kind) {
+    return kind == Kind.ORDINARY || kind == Kind.CLOSING;
+  }
+
+  /** A share that overflows is replaced by less work. If it cannot be, that is a failure. */
+  private boolean runUnlessTooLarge(PassScope share, boolean last) throws IOException {
+    try {
+      runner.run(share, null, last);
+      return true;
+    } catch (ShardOverflowException e) {
+      if (share.kind() == Kind.CLOSING) {
+        abandonOptionalWork(e.getMessage());
+        return true;
+      }
+      if (isOutOfBlames(share.kind())) {
+        throw e;
+      }
+      LOG.warn("epoch {} is taken in more passes: {}", log.current().epoch(), e.getMessage());
+      // If it was halved before, the optional work may be the cause, and halving does not shrink
+      // that.
+      boolean again = share.kind() == Kind.ORDINARY && share.every() > passes;
+      for (PassScope half : halve(share, e)) {
+        queue.push(again ? half.as(Kind.ISOLATED) : half);
+      }
+      return false;
+    }
+  }
+
+  private void abandonOptionalWork(String error) throws IOException {
+    LOG.error(
+        "epoch {} fails without any mention, so its refit is given up: {}",
+        log.current().epoch(),
+        error);
+    runner.run(PassScope.of(Kind.ABANDONING, KeyRange.NONE), error, true);
+  }
+
+  private List<PassScope> halve(PassScope share, ShardOverflowException overflow)
+      throws IOException {
+    CountInputStage.Result census = runner.census(share);
+    if (census.items() <= 1 && share.kind() == Kind.ORDINARY) {
+      return List.of(share.as(Kind.ISOLATED));
+    }
+    if (census.items() <= 1) {
+      throw overflow;
+    }
+    return share.kind() == Kind.RETRIED ? bisect(share.within(census.keys())) : share.halves();
+  }
+
+  /** Deals with a share that has failed, or of which a part has. Returns as {@link #attempt}. */
+  private boolean narrow(PassScope share) throws IOException {
+    List<BlamedScope> blames = blamesOn(share);
+    String error = blames.get(blames.size() - 1).error();
+    boolean retried = share.kind() == Kind.RETRIED;
+    if (share.kind() == Kind.CLOSING) {
+      abandonOptionalWork(error);
+      return true;
+    }
+    if (share.kind() == Kind.ORDINARY) {
+      queue.addAll(bisect(share.as(Kind.ISOLATED)));
+    } else if (share.keys().hasOneKey()) {
+      if (blames.size() < BLAMES_ALONE) {
+        return attempt(share, true);
+      }
+      quarantine(share.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
+      quarantineShrank |= retried;
+    } else if (retried) {
+      // Depth first, and at least until one mention is no longer pending: each epoch gets on.
+      if (!isOutOfBlames(share.kind()) || !quarantineShrank) {
+        bisect(share).forEach(queue::push);
+      }
+    } else if (isOutOfBlames(share.kind())
+        && blames.stream().allMatch(blame -> blame.share().keys().equals(share.keys()))) {
+      quarantine(share.as(Kind.SUSPECTED), error);
+    } else {
+      // Breadth first, so that few innocent mentions are left in failing shares at the limit.
+      queue.addAll(bisect(share));
+    }
+    return false;
+  }
+
+  /** If even this fails, the mentions' text is not at fault, and the attempt ends. */
+  private void quarantine(PassScope share, String error) throws IOException {
+    LOG.error("epoch {}: quarantining {}: {}", log.current().epoch(), share, error);
+    try {
+      runner.run(share, error, false);
+    } catch (ShardOverflowException e) {
+      for (PassScope half : halve(share, e)) {
+        quarantine(half, error);
+      }
+    }
+  }
+
+  /** The halves by key that have any items, each with the narrowest range that holds them. */
+  private List<PassScope> bisect(PassScope share) throws IOException {
+    List<PassScope> halves = new ArrayList<>();
+    for (KeyRange keys : share.keys().halves()) {
+      CountInputStage.Result census = runner.census(share.within(keys));
+      if (census.items() > 0) {
+        halves.add(share.within(census.keys()));
+      }
+    }
+    return halves;
+  }
+
+  private List<BlamedScope> blamesOn(PassScope share) {
+    return log.current().blamed().stream().filter(blame -> share.contains(blame.share())).toList();
+  }
+
+  private boolean isOutOfBlames(Kind kind) {
+    return log.current().blamed().stream()
+            .filter(blame -> (blame.share().kind() == Kind.RETRIED) == (kind == Kind.RETRIED))
+            .count()
+        >= MAX_BLAMES;
+  }
+}

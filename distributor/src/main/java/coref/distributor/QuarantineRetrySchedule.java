@@ -1,0 +1,46 @@
+package coref.distributor;
+
+import coref.inference.schema.ResolutionState.QuarantineCounts;
+import coref.store.snapshot.EpochPointer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Requests a retry of the quarantine now and then, with exponential backoff. So a mention that was
+ * blamed for a flapping network, or for a bug that an upgrade has mended, leaves it unattended.
+ */
+final class QuarantineRetrySchedule {
+  static final Duration FIRST_DELAY = Duration.ofMinutes(15);
+  private static final int MAX_DOUBLINGS = 7;
+
+  private final EpochPointer pointer;
+  private final LongSupplier clock;
+  private long waitingSince;
+  private int retries;
+
+  /** The clock is monotonic, in nanoseconds. */
+  QuarantineRetrySchedule(EpochPointer pointer, LongSupplier clock) {
+    this.pointer = pointer;
+    this.clock = clock;
+    this.waitingSince = clock.getAsLong();
+  }
+
+  /** Whether a request, its own or an operator's, calls for an epoch. */
+  boolean isDue(QuarantineCounts quarantine) throws IOException {
+    long now = clock.getAsLong();
+    if (quarantine.mentions() == 0) {
+      retries = 0;
+      waitingSince = now;
+      return false;
+    }
+    if (quarantine.pending() > 0) {
+      waitingSince = now;
+    } else if (now - waitingSince >= FIRST_DELAY.toNanos() << Math.min(retries, MAX_DOUBLINGS)) {
+      pointer.requestRetry();
+      retries++;
+      waitingSince = now;
+    }
+    return pointer.retryRequests() > quarantine.retryRequests();
+  }
+}

@@ -1,0 +1,96 @@
+package coref.distributor.disk;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.store.worker.TaskEnvironment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Workers whose first stage also finds out how much room their disks have. That is no function of
+ * the rows, and need not be: it writes and sends nothing, and is taken out of the stage's tally.
+ */
+public final class FreeSpaceMeasuringWorkers implements Workers {
+  private static final String THIS_PROCESS = UUID.randomUUID().toString();
+  private static final String ROOM = "room at ";
+  private static final String SHARDS = "shards at ";
+
+  private final Workers workers;
+  private Long forEachShard;
+
+  public FreeSpaceMeasuringWorkers(Workers workers) {
+    this.workers = workers;
+  }
+
+  @Override
+  public Sharding sharding() {
+    return workers.sharding();
+  }
+
+  @Override
+  public Counters run(Stage stage) {
+    if (forEachShard != null) {
+      return workers.run(stage);
+    }
+    Counters tally = workers.run(new MeasuringStage(stage));
+    Counters own = new Counters();
+    List<Long> rooms = new ArrayList<>();
+    tally
+        .sums()
+        .forEach(
+            (name, sum) -> {
+              if (name.startsWith(ROOM)) {
+                rooms.add(sum / tally.get(SHARDS + name.substring(ROOM.length())));
+              } else if (!name.startsWith(SHARDS)) {
+                own.add(name, sum);
+              }
+            });
+    tally.notes().forEach(own::note);
+    Collections.sort(rooms);
+    forEachShard = rooms.get(rooms.size() / 4) * rooms.size() / sharding().shards();
+    return own;
+  }
+
+  /**
+   * A shard's part of the room, if all nodes had what three quarters of them have. The others do
+   * not count, since bookies and tasks pass over a node that is full.
+   *
+   * @param outer workers that pass their stages on to these. If they have run none, they run one
+   */
+  public long forEachShard(Workers outer) {
+    if (forEachShard == null) {
+      outer.run(new MeasureFreeSpaceStage());
+    }
+    return forEachShard;
+  }
+
+  private record MeasuringStage(Stage stage) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      tally.add(ROOM + THIS_PROCESS, TaskEnvironment.current().segments().room());
+      tally.add(SHARDS + THIS_PROCESS, 1);
+      stage.run(shard, mail, tally);
+    }
+
+    @Override
+    public String name() {
+      return stage.name();
+    }
+  }
+
+  private record MeasureFreeSpaceStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {}
+
+    @Override
+    public String name() {
+      return FreeSpaceMeasuringWorkers.class.getSimpleName();
+    }
+  }
+}

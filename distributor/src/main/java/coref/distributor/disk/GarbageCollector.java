@@ -1,0 +1,204 @@
+package coref.distributor.disk;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.store.BlobStore;
+import coref.store.Storage;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.TableFamily;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Retires old snapshots, deletes the blobs that no retained one needs, and trims the log. It has a
+ * thread of its own, so that epochs do not wait for it.
+ *
+ * <p>Let L be any snapshot that was published. A later one consists of L's blobs and of blobs
+ * written for epochs after L. So a blob written for L or earlier, which no retained snapshot up to
+ * L names, is garbage for good. That stays true however stale L is, and so a deposed distributor, a
+ * duplicate task or a publish with an unknown outcome can do no harm here.
+ *
+ * <p>Most of what an epoch replaces is summaries and indexes, and ten minutes of those would fill
+ * the disks. So a retained snapshot always keeps its {@link TableFamily#RECORD}, but the rest only
+ * while that takes little room.
+ */
+public final class GarbageCollector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
+
+  /** Listing the blobs of a cluster is not cheap. */
+  private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
+
+  /** How long a snapshot stays whole after the next, whatever room it takes. */
+  public static final Duration WHOLE_FOR = Duration.ofSeconds(30);
+
+  /** Beyond that, old snapshots may keep this much besides their record. */
+  public static final long SPARE_BYTES_PER_SHARD = 4 << 20;
+
+  private final Storage storage;
+  private final long retentionNanos;
+  private final LongSupplier clock;
+  private final Thread thread = new Thread(this::repeat, "collector");
+
+  /**
+   * When each epoch was first seen to be published. That is never before it was, so a new
+   * distributor keeps the snapshots that it finds longer than it must, and never less long.
+   */
+  private final NavigableMap<Long, Long> seenAt = new TreeMap<>();
+
+  private volatile Manifest newest;
+  private volatile boolean closed;
+
+  /** Those of the epochs up to {@link #indexed}. */
+  private final ReferencedBlobs named = new ReferencedBlobs();
+
+  private long indexed = -1;
+  private long trimmed = -1;
+  private long retired = -1;
+  private long stripped = -1;
+
+  /** The clock is monotonic, in nanoseconds. */
+  public GarbageCollector(Storage storage, Duration retention, LongSupplier clock) {
+    this.storage = storage;
+    this.retentionNanos = retention.toNanos();
+    this.clock = clock;
+  }
+
+  public void start() {
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Takes note of a snapshot that is known to be published. */
+  public synchronized void saw(Manifest published) {
+    if (newest == null || published.epoch() > newest.epoch()) {
+      seenAt.put(published.epoch(), clock.getAsLong());
+      newest = published;
+    }
+  }
+
+  private void repeat() {
+    long interval =
+        Math.max(
+            SHORTEST_INTERVAL.toNanos(), Math.min(LONGEST_INTERVAL.toNanos(), retentionNanos / 4));
+    try {
+      while (!closed) {
+        NANOSECONDS.sleep(interval);
+        try {
+          collect();
+        } catch (IOException | RuntimeException e) {
+          if (!closed) {
+            LOG.warn("collection failed, and will be repeated: {}", e.toString());
+          }
+        }
+      }
+    } catch (InterruptedException | DeposedException e) {
+      LOG.debug("collection ends: {}", e.toString());
+    }
+  }
+
+  public void collect() throws IOException, DeposedException {
+    long expired = publishedFor(retentionNanos);
+    long dated = publishedFor(WHOLE_FOR.toNanos());
+    Manifest latest = newest;
+    if (latest == null) {
+      return;
+    }
+    if (expired > retired || dated > stripped) {
+      if (expired > retired && expired > storage.pointer().oldest()) {
+        storage.pointer().retireBefore(expired);
+      }
+      index(latest);
+      named.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());
+      deleteBlobs(latest);
+      retired = expired;
+      stripped = dated;
+    }
+    if (latest.epoch() > trimmed) {
+      storage.log().trim(latest.cut());
+      trimmed = latest.epoch();
+    }
+  }
+
+  /**
+   * Deletes what failed attempts have written, which would otherwise fill the disks for as long as
+   * attempts fail. The caller must have no attempt under way, and no publish of unknown outcome.
+   *
+   * <p>The order makes it safe. Whatever is listed before this distributor is confirmed to lead was
+   * written for it or for an earlier one, and those can publish nothing after that.
+   */
+  public void discardAttempts() throws IOException, DeposedException {
+    List<BlobStore.ListedBlob> listed = storage.blobs().list();
+    storage.pointer().retireBefore(0);
+    long published = storage.pointer().latest().epoch();
+    delete(listed, blob -> blob.epoch() > published && !blob.isStaged());
+  }
+
+  private void delete(List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)
+      throws IOException {
+    storage
+        .blobs()
+        .deleteAll(listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList());
+  }
+
+  /** The newest epoch that has been published for so long, or 0. */
+  private synchronized long publishedFor(long nanos) {
+    long now = clock.getAsLong();
+    long epoch = 0;
+    for (var seen : seenAt.entrySet()) {
+      if (now - seen.getValue() >= nanos) {
+        epoch = seen.getKey();
+      }
+    }
+    seenAt.headMap(Math.min(retired, stripped)).clear();
+    return epoch;
+  }
+
+  private void index(Manifest latest) throws IOException {
+    // A rival may have retired even `latest`, whose blobs live on in snapshots not seen here.
+    long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
+    for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
+      Manifest manifest =
+          epoch == latest.epoch() ? latest : storage.pointer().at(epoch).orElse(null);
+      if (manifest == null) {
+        throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
+      }
+      named.add(manifest);
+      indexed = epoch;
+    }
+    named.retireBefore(oldest);
+  }
+
+  private void deleteBlobs(Manifest latest) throws IOException {
+    delete(
+        storage.blobs().list(),
+        blob ->
+            blob.isStaged()
+                ? !latest.isEmpty()
+                : blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+    boolean interrupted = Thread.interrupted();
+    try {
+      thread.join(10_000);
+    } catch (InterruptedException e) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

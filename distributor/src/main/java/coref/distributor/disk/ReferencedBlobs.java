@@ -1,0 +1,62 @@
+package coref.distributor.disk;
+
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The blobs that the retained snapshots name, each with the last epoch that names it. */
+final class ReferencedBlobs {
+  /** {@code spareBytes} is 0 for a blob that an export needs, and otherwise its size. */
+  private record BlobReference(long lastEpoch, long spareBytes) {}
+
+  private final Map<Long, BlobReference> uses = new HashMap<>();
+
+  /** Takes snapshots in the order of their epochs. */
+  void add(Manifest snapshot) {
+    for (List<Segment> stack : snapshot.segments()) {
+      for (Segment segment : stack) {
+        long spareBytes = segment.family() == TableFamily.RECORD ? 0 : segment.bytes();
+        uses.put(segment.blob(), new BlobReference(snapshot.epoch(), spareBytes));
+      }
+    }
+    for (String address : snapshot.resolution().modelAddresses()) {
+      uses.put(Manifest.blobOfModel(address), new BlobReference(snapshot.epoch(), 0));
+    }
+    if (snapshot.provenance().salvage() != null) {
+      uses.put(snapshot.provenance().salvage().listBlob(), new BlobReference(snapshot.epoch(), 0));
+    }
+  }
+
+  boolean contains(long blob) {
+    return uses.containsKey(blob);
+  }
+
+  /** Forgets the blobs that only snapshots before this epoch name. */
+  void retireBefore(long epoch) {
+    uses.values().removeIf(use -> use.lastEpoch < epoch);
+  }
+
+  /**
+   * Strips snapshots before {@code epoch} down to their record, the oldest first, until what they
+   * keep beyond it fits the allowance.
+   */
+  void stripBefore(long epoch, long allowance) {
+    List<BlobReference> newestFirst =
+        uses.values().stream()
+            .filter(use -> use.lastEpoch < epoch)
+            .sorted(Comparator.comparingLong(BlobReference::lastEpoch).reversed())
+            .toList();
+    long kept = 0;
+    for (BlobReference first : newestFirst) {
+      kept += first.spareBytes;
+      if (kept > allowance) {
+        uses.values().removeIf(use -> use.spareBytes > 0 && use.lastEpoch <= first.lastEpoch);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package coref.distributor.rebuild;
+
+import static java.util.stream.Collectors.toSet;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RefitDiskSpace;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.schema.ResolutionState;
+import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.query.index.PassPosition;
+import coref.query.index.QueryIndex;
+import coref.store.compaction.Compactor;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.SegmentStacks;
+import coref.store.snapshot.TableFamily;
+import coref.store.worker.BlobModelStore;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.MemoryBoundedWorkers;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.WriteSegmentsStage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The passes of one attempt at a rebuild. Each begins with the segments that the last has left. */
+public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecutor {
+  private static final Logger LOG = LoggerFactory.getLogger(RebuildPassExecutor.class);
+
+  private final TaskEnvironment site;
+  private final EpochWorkers.Factory factory;
+  private final Manifest base;
+  private final long passMentions;
+  private final long taskBytes;
+  private final Set<Long> published;
+  private final BlobModelStore models = new BlobModelStore();
+  private List<List<Segment>> stacks;
+
+  /** Blobs are written for the epoch after that of the base. */
+  public RebuildPassExecutor(
+      TaskEnvironment site,
+      EpochWorkers.Factory factory,
+      InferenceSettings settings,
+      Manifest base) {
+    this.passMentions = settings.sliceMentions() * base.sharding().shards();
+    this.taskBytes = settings.taskBytes();
+    this.site = site;
+    this.factory = factory;
+    this.base = base;
+    this.stacks = base.segments();
+    this.published = blobsOf(stacks);
+    models.follow(base, () -> RefitDiskSpace.ENOUGH, true);
+  }
+
+  ModelStore models() {
+    return models;
+  }
+
+  /** Later passes see only these segments. */
+  void retain(Predicate<Segment> wanted) throws IOException {
+    moveOn(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+  }
+
+  @Override
+  public <T> T run(boolean bounded, Function<FusingWorkers, T> stages) {
+    Manifest begun = result(base.resolution(), base.provenance());
+
+    try (EpochWorkers workers = factory.begin(begun, passMentions)) {
+      FusingWorkers pipeline =
+          new FusingWorkers(bounded ? new MemoryBoundedWorkers(workers, taskBytes) : workers);
+      T result = site.host(() -> stages.apply(pipeline));
+      moveOn(
+          WriteSegmentsStage.stacks(
+              pipeline.run(
+                  new WriteSegmentsStage(
+                      base.epoch() + 1, Compactor.CompactionLimits.DEFAULT.withRoomUnknown()))));
+      return result;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void built(
+      FusingWorkers workers, ResolutionState resolution, ResolutionState.Slice slice) {
+    LOG.info(
+        "epoch {}: rebuilding slice {} of {}", base.epoch() + 1, slice.index() + 1, slice.of());
+    QueryIndex.update(workers, resolution, base.epoch() + 1, PassPosition.REBUILD);
+  }
+
+  @Override
+  public DerivedTableRebuild.MentionCheck indexer() {
+    return QueryIndex::read;
+  }
+
+  @Override
+  public void startOver() {
+    try {
+      retain(segment -> segment.family() == TableFamily.RECORD);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Deletes what earlier passes wrote and compaction has replaced. No snapshot will name it, and
+   * the collector would leave it on the disks until the whole rebuild is published.
+   */
+  private void moveOn(List<List<Segment>> next) throws IOException {
+    Set<Long> kept = blobsOf(next);
+    List<Long> replaced =
+        blobsOf(stacks).stream()
+            .filter(blob -> !kept.contains(blob) && !published.contains(blob))
+            .toList();
+    stacks = next;
+    site.storage().blobs().deleteAll(replaced);
+  }
+
+  private static Set<Long> blobsOf(List<List<Segment>> stacks) {
+    return stacks.stream().flatMap(List::stream).map(Segment::blob).collect(toSet());
+  }
+
+  /** The base, with the segments as they are now. */
+  public Manifest result(ResolutionState resolution, Provenance provenance) {
+    return new Manifest(
+        base.epoch(),
+        base.publishedAt(),
+        base.cut(),
+        resolution,
+        base.refitRequests(),
+        new SegmentStacks(stacks),
+        EpochReport.NONE,
+        provenance);
+  }
+}

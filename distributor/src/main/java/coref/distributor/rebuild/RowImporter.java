@@ -1,0 +1,98 @@
+package coref.distributor.rebuild;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.export.ExportFile;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The two stages that store an export's assignments, redirects, decisions or quarantine, after its
+ * mentions.
+ */
+final class RowImporter {
+  static final String BAD_ASSIGNMENTS = "bad_assignments";
+
+  private static final int ASSIGNMENTS = 60;
+  private static final int REDIRECTS = 61;
+  private static final int VERDICTS = 62;
+  private static final int QUARANTINE = 63;
+
+  private RowImporter() {}
+
+  /** Sends each line to the shard of its key. */
+  record SendRowsStage(ExportFile kind, StagedChunkInput chunks) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      chunks.forEachLine(shard.index(), shard.sharding().shards(), in -> send(in, mail));
+    }
+
+    private void send(ByteReader in, Exchange mail) {
+      switch (kind) {
+        case ASSIGNMENTS -> {
+          String id = in.string();
+          mail.post(ASSIGNMENTS, ShardLookup.keyOf(id)).string(id).fixed64(in.fixed64());
+        }
+        case QUARANTINE -> {
+          String id = in.string();
+          mail.post(QUARANTINE, ShardLookup.keyOf(id)).string(id).string(in.string());
+        }
+        case REDIRECTS -> mail.post(REDIRECTS, in.fixed64()).fixed64(in.fixed64());
+        case DECISIONS -> mail.post(VERDICTS, DecisionStore.HOME).bytes(in.bytes());
+        default -> throw new IllegalArgumentException(kind + " are bodies of mentions");
+      }
+    }
+  }
+
+  /** Each note is the highest ticket of a shard's verdicts. */
+  record StoreRowsStage() implements Stage {
+    private record ImportedAssignment(String mention, long entity) {}
+
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
+      mail.byKey(
+          ASSIGNMENTS,
+          in -> new ImportedAssignment(in.string(), in.fixed64()),
+          (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, tally)));
+      mail.each(REDIRECTS, (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
+      mail.each(
+          QUARANTINE, (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
+      List<DecisionState> verdicts = new ArrayList<>();
+      mail.each(VERDICTS, (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
+      tally.note(new ByteWriter().varint(DecisionStages.restore(verdicts, shard)).toBytes());
+    }
+
+    /** It is tried again at the next request for a retry, like any other. */
+    private static void quarantine(long handle, String error, Shard shard) {
+      if (shard.get(InferenceTables.MENTIONS, handle) != null) {
+        shard.put(InferenceTables.QUARANTINE, handle, new QuarantineEntry(0, error).toRow());
+      }
+    }
+
+    private static void assign(
+        ImportedAssignment line, ShardLookup lookup, Shard shard, Counters tally) {
+      long handle = lookup.handleOf(line.mention);
+      if (shard.get(InferenceTables.MENTIONS, handle) == null
+          || lookup.assignment(handle) != null) {
+        tally.add(BAD_ASSIGNMENTS, 1);
+      } else {
+        byte[] row = new Assignment(line.entity, EntityIds.NONE).toRow();
+        shard.put(lookup.tables().assignments(), handle, row);
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package coref.distributor.rebuild;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.model.Model;
+import coref.query.index.QueryIndex;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.BlobModelStore;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes all derived tables anew from the record, when an epoch cannot be built on the newest
+ * snapshot as it is. The result is not published: the ordinary epoch is built on it, and holds the
+ * log's mentions too. So a kill leaves the newest snapshot as it was, and the work begins again.
+ */
+public final class SnapshotRebuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotRebuilder.class);
+
+  /** Listing the blobs of a cluster is not cheap. */
+  private static final Duration STAGING_POLL = Duration.ofSeconds(2);
+
+  private final TaskEnvironment site;
+  private final EpochWorkers.Factory workers;
+  private final InferenceSettings settings;
+  private final RestoreStaging staging;
+  private long nextLook = System.nanoTime();
+
+  public SnapshotRebuilder(
+      TaskEnvironment site, EpochWorkers.Factory workers, InferenceSettings settings) {
+    this.site = site;
+    this.workers = workers;
+    this.settings = settings;
+    this.staging = new RestoreStaging(site.storage().blobs());
+  }
+
+  /** Work that yields the snapshot on which the next epoch is built. */
+  public interface RebuildJob {
+    Manifest run() throws IOException;
+  }
+
+  /**
+   * Nearly always none: the next epoch is built on the newest snapshot itself.
+   *
+   * @param mentionsWait whether an epoch is about to be built anyway
+   */
+  public Optional<RebuildJob> jobFor(Manifest published, boolean mentionsWait) throws IOException {
+    if (published.needsUpgrade()) {
+      return Optional.of(() -> upgrade(published));
+    }
+    if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextLook >= 0)) {
+      RestoreStaging.StagingState staged = staging.state();
+      if (staged.isComplete()) {
+        return Optional.of(() -> restore(published, staged.slices()));
+      }
+      nextLook = System.nanoTime() + STAGING_POLL.toNanos();
+    }
+    return Optional.empty();
+  }
+
+  private Manifest upgrade(Manifest published) throws IOException {
+    LOG.info(
+        "epoch {}: upgrading {} mentions from format {} to {}",
+        published.epoch() + 1,
+        published.resolution().mentions(),
+        published.provenance().format().label(),
+        FormatVersions.CURRENT.label());
+    return rebuild(published, blob -> false);
+  }
+
+  private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
+    try {
+      return new Restorer(site, workers, settings, empty, slices).run();
+    } catch (Restorer.InconsistentExportException e) {
+      staging.refuse(e.getMessage());
+      throw e;
+    }
+  }
+
+  /**
+   * The same epoch, cut and entities, with new derived tables.
+   *
+   * @param lost the blobs that cannot be read. None may be a segment of the record
+   */
+  public Manifest rebuild(Manifest base, LongPredicate lost) throws IOException {
+    RebuildPassExecutor passes = new RebuildPassExecutor(site, workers, settings, base);
+    if (base.provenance().format().equals(FormatVersions.FIRST)) {
+      passes.retain(segment -> !lost.test(segment.blob()));
+      passes.run(pipeline -> pipeline.run(QueryIndex.moveHistoryToRecord()));
+    }
+    ModelRef fitted = base.resolution().model();
+    boolean keepsModel =
+        fitted != null
+            && base.provenance().format().model() == Model.format()
+            && !lost.test(Manifest.blobOfModel(fitted.address()));
+    Model model = keepsModel ? BlobModelStore.load(site.storage().blobs(), fitted.address()) : null;
+    passes.startOver();
+    ResolutionState rebuilt =
+        new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
+    return passes.result(rebuilt, base.provenance().upgraded());
+  }
+}

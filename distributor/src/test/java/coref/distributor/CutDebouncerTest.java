@@ -1,0 +1,156 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CutDebouncerTest {
+  private static final Duration WINDOW = Duration.ofMillis(1);
+
+  /** Between one cut and the next, so many mentions arrive. */
+  private record GrowingLog(PrimitiveIterator.OfLong arrivals) implements IngestLog {
+    @Override
+    public Cut cut(Cut previous) {
+      return cutAt(previous.of(0).mentions() + arrivals.nextLong());
+    }
+
+    @Override
+    public Appender appender() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void read(long stream, long first, long end, Consumer<LogEntry> consumer) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void trim(Cut published) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  @Test
+  void aBurstIsTakenWholeAlthoughItsLastRequestLags() throws Exception {
+    CutDebouncer bursts = over(LongStream.of(20_000, 30_000, 0, 0, 0, 6_000, 10, 0, 0, 0, 7));
+    assertThat(taken(bursts, 0)).isEqualTo(56_010);
+  }
+
+  @Test
+  void aSteadyFeedWaitsOnlyBeforeItsFirstEpoch() throws Exception {
+    CutDebouncer bursts = over(LongStream.generate(() -> 300));
+    assertThat(taken(bursts, 300)).isEqualTo(900);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+  }
+
+  @Test
+  void aSteadyFeedStopsWaitingSoonAfterABurst() throws Exception {
+    CutDebouncer bursts = over(LongStream.generate(() -> 300));
+    taken(bursts, 50_000);
+    bursts.published(WINDOW.multipliedBy(20));
+    taken(bursts, 6_000);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+  }
+
+  @Test
+  void aBurstThatBeganDuringAnEpochIsWaitedFor() throws Exception {
+    CutDebouncer bursts = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
+    taken(bursts, 1);
+    bursts.published(WINDOW.multipliedBy(20));
+    assertThat(taken(bursts, 20_000)).isEqualTo(29_000);
+  }
+
+  @Test
+  void aBurstWithoutEndDoesNotStopTheEpochs() throws Exception {
+    assertThat(taken(over(LongStream.generate(() -> 5_000)), 0))
+        .isEqualTo(5_000L * CutDebouncer.MOST_WINDOWS);
+  }
+
+  @Test
+  void aFloodIsWaitedForLongerButNotForEver() throws Exception {
+    assertThat(taken(over(LongStream.generate(() -> 20_000)), 0))
+        .isEqualTo(20_000L * (CutDebouncer.MOST_WINDOWS + CutDebouncer.FLOODED_WINDOWS));
+  }
+
+  @Test
+  void aBurstIsCutOnceItFillsAnEpoch() throws Exception {
+    IngestLog log = new GrowingLog(LongStream.generate(() -> 20_000).iterator());
+    CutDebouncer bursts =
+        new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
+    assertThat(taken(bursts, 0)).isEqualTo(80_000);
+    assertThat(taken(bursts, 64_000)).isEqualTo(64_000);
+  }
+
+  @Test
+  void aBulkLoadIsWaitedForUntilItsFeedsSlowDown() throws Exception {
+    IngestLog log = new GrowingLog(LongStream.of(90_000, 80_000, 70_000, 90_000).iterator());
+    CutDebouncer bursts =
+        new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
+    assertThat(taken(bursts, 128_000)).isEqualTo(128_000);
+    assertThat(taken(bursts, 200_000)).isEqualTo(440_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          # held, its model's size, the cut, mentions a window after it, for how many windows
+          0,      0,      64000,  60000, 1,  true
+          0,      0,      64000,  20000, 1,  false
+          # Feeds that are too slow to fill a cut, whether they go on or not.
+          0,      0,      24000,  600,   99, false
+          40000,  24000,  30000,  600,   99, true
+          40000,  24000,  30000,  600,   10, false
+          # Feeds that are kept out, since an epoch under way counts as backlog.
+          24000,  24000,  100000, 0,     0,  true
+          # A load that was missed in its first cut, and one that was not.
+          64000,  64000,  64000,  0,     0,  true
+          64000,  768000, 64000,  60000, 99, false
+          # An ordinary day, and a corpus that is too large to rescore at once.
+          63000,  63000,  2000,   600,   99, false
+          128000, 128000, 64000,  60000, 99, false
+          """)
+  void aLoadIsRecognisedWhenTheCorpusFillsAnEpochAndItsFeedsGoOn(
+      long held, long madeFor, long cut, long rate, int windows, boolean load) throws Exception {
+    LongStream arrivals = LongStream.range(0, 99).map(window -> window < windows ? rate : 0);
+    CutDebouncer bursts =
+        new CutDebouncer(
+            new GrowingLog(arrivals.iterator()),
+            WINDOW,
+            InferenceSettings.STANDARD.withFullMentions(2000));
+    ModelRef model = held == 0 ? null : new ModelRef("v", "a", held, 0, madeFor);
+    ResolutionState before =
+        new ResolutionState(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null);
+    assertThat(bursts.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
+        .isEqualTo(load ? 768_000 : 0);
+  }
+
+  private static CutDebouncer over(LongStream arrivals) {
+    return new CutDebouncer(
+        new GrowingLog(arrivals.iterator()), WINDOW, InferenceSettings.STANDARD);
+  }
+
+  private static long taken(CutDebouncer bursts, long waiting) throws Exception {
+    return bursts.awaitEnd(Cut.EMPTY, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
+  }
+
+  private static Cut cutAt(long mentions) {
+    return new Cut(new TreeMap<>(Map.of(0L, new Cut.StreamPosition(mentions, mentions))));
+  }
+}

@@ -1,0 +1,459 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.distributor.rebuild.RebuildPassExecutor;
+import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.model.Decision;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.mentions.Mention;
+import coref.query.ChangeFeed;
+import coref.query.SearchRequest;
+import coref.query.SnapshotReader;
+import coref.query.index.EntityChange;
+import coref.query.results.HandleRange;
+import coref.query.results.LineChunk;
+import coref.query.results.QuarantinedMention;
+import coref.query.shard.ShardQueryHandler;
+import coref.store.BlobStore;
+import coref.store.log.LogEntry;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import coref.store.worker.BlobModelStore;
+import coref.store.worker.EpochWorkers;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rebuilds 900 mentions in slices of 100 for each shard. One entity has 600 of them. */
+final class SnapshotRebuilderTest {
+  private static final InferenceSettings SEARCH = InferenceSettings.STANDARD.withSliceMentions(100);
+  private static final int LARGE = 600;
+
+  @TempDir Path folder;
+  private LocalTestEnvironment local;
+  private EpochBuilder builder;
+  private Manifest original;
+  private int passes;
+
+  @BeforeEach
+  void resolve() throws IOException {
+    local = new LocalTestEnvironment(folder, 2);
+    builder =
+        new EpochBuilder(
+            local.site,
+            (base, mentions) -> {
+              passes++;
+              return local.workers.begin(base, mentions);
+            },
+            SEARCH,
+            models -> EpochBuilder.inference(models, SEARCH));
+    List<Mention> mentions = new ArrayList<>();
+    IntStream.range(0, 300).forEach(i -> mentions.add(mention("m" + i, i / 3)));
+    IntStream.range(0, LARGE).forEach(i -> mentions.add(mention("large" + i, 1000)));
+    mentions.add(mention("m0", 2000));
+    original = next(local.storage.pointer().latest(), LogEntry.of(mentions));
+    original =
+        next(
+            original,
+            List.of(
+                ruling(Decision.Kind.SAME, "m3", "m6", 1),
+                ruling(Decision.Kind.SAME, "m9", "m12", 2),
+                ruling(Decision.Kind.DIFFERENT, "m9", "m12", 3)));
+    passes = 0;
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  @Test
+  void withEveryDerivedSegmentLostTheSameEntitiesComeBackWithTheSameScore() throws IOException {
+    List<Object> answers = answers(original);
+    Set<Long> lost = delete(derivedBlobs());
+
+    Manifest rebuilt = builder.rebuilder().rebuild(original, lost::contains);
+
+    assertThat(rebuilt.resolution())
+        .usingRecursiveComparison()
+        .ignoringFields("epoch", "generation", "mentionsWhenSettled")
+        .isEqualTo(original.resolution());
+    assertThat(rebuilt.resolution().contradicted()).isEqualTo(2);
+    assertThat(answers(rebuilt)).isEqualTo(answers);
+    assertThat(passes).as("five slices, and the large entity in parts").isGreaterThan(3 + 5);
+  }
+
+  @Test
+  void anUpgradeNeedsNeitherTheOldModelNorTheOldTablesAndEpochsGoOn() throws IOException {
+    List<Object> answers = answers(original);
+    delete(derivedBlobs());
+    delete(Set.of(Manifest.blobOfModel(original.resolution().model().address())));
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest old =
+        withFormat(new FormatVersions(now.record(), now.tables(), now.model() - 1, now.words()));
+
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
+
+    assertThat(old.needsUpgrade()).isTrue();
+    assertThat(upgraded.needsUpgrade()).isFalse();
+    assertThat(answers(upgraded)).isEqualTo(answers);
+    Manifest next = next(upgraded, LogEntry.of(List.of(mention("new", 50))));
+    assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
+    assertThat(next.resolution().settled()).isTrue();
+  }
+
+  /** An upgrade fails in the fit, and any other rebuild in a slice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMentionThatCannotBeReadIsQuarantinedAndAllOthersKeepTheirIds(boolean upgrade)
+      throws IOException {
+    List<String> unreadable = List.of("m3", "m30", "large7");
+    Map<String, String> before = assignment(original);
+    makeUnreadable(unreadable);
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest base =
+        withFormat(
+            new FormatVersions(
+                now.record(), now.tables(), now.model() - (upgrade ? 1 : 0), now.words()));
+
+    Manifest next = next(builder.rebuilder().rebuild(base, blob -> false), List.of());
+
+    assertThat(reader(next).quarantine(10, null).join().items())
+        .extracting(QuarantinedMention::id)
+        .containsExactlyInAnyOrderElementsOf(unreadable);
+    assertThat(next.resolution().quarantine())
+        .isEqualTo(new ResolutionState.QuarantineCounts(3, 0, 0));
+    assertThat(next.resolution().contradicted()).as("m3 has left m6").isEqualTo(3);
+    Map<String, String> after = assignment(next);
+    for (String id : unreadable) {
+      assertThat(Collections.frequency(after.values(), after.get(id))).isOne();
+      before.put(id, after.get(id));
+    }
+    // Only the decision on m3 had held these together.
+    List<String> released = List.of("m4", "m5", "m6", "m7", "m8");
+    released.forEach(id -> before.put(id, after.get(id)));
+    assertThat(after).isEqualTo(before);
+    assertThat(next.resolution().entities()).isEqualTo(Set.copyOf(after.values()).size());
+    assertThat(next.resolution().score()).isEqualTo(scoreFromText(next));
+    ChangeFeed splits =
+        ChangeFeed.of(original.epoch(), next.epoch(), List.of(EntityChange.Kind.SPLIT));
+    assertThat(reader(next).changes(splits, 10).join().items())
+        .extracting(change -> EntityIds.format(change.entity()))
+        .contains(after.get("m31"), after.get("large0"));
+  }
+
+  @Test
+  void aVersionThatCannotReadManyMentionsDoesNotTakeTheirIds() throws IOException {
+    makeUnreadable(IntStream.range(0, 101).mapToObj(i -> "m" + i).toList());
+
+    assertThatThrownBy(() -> builder.rebuilder().rebuild(original, blob -> false))
+        .hasMessageMatching("101 mentions cannot be read.*\"m\\d+\".*");
+  }
+
+  @Test
+  void aDirectoryOfOtherWordsIsNotContinued() throws IOException {
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest old = withFormat(new FormatVersions(now.record(), now.tables(), now.model(), 0xBAD));
+
+    assertThat(builder.rebuilder().jobFor(old, false)).isPresent();
+    assertThat(builder.rebuilder().jobFor(original, false)).isEmpty();
+  }
+
+  @Test
+  void theLostModelThatARefitHasJustReplacedIsNotNeededAgain() throws IOException {
+    ResolutionState was = original.resolution();
+    ModelRef lost = new ModelRef("old", "999999:old", 1, 0, 1);
+    ResolutionState reviewing =
+        new ResolutionState(
+            was.epoch(),
+            was.mentions(),
+            was.entities(),
+            was.score(),
+            was.conflicts(),
+            was.model(),
+            was.generation(),
+            0,
+            new RefitProgress(RefitPhase.REVIEWING, lost, new Slice(0, 1), 0),
+            0,
+            was.companies(),
+            was.decisions(),
+            was.contradicted(),
+            was.quarantine());
+    Manifest base =
+        new Manifest(
+            original.epoch(), 0, original.cut(), reviewing, original.segments(), original.report());
+
+    Manifest rebuilt = builder.rebuilder().rebuild(base, blob -> blob == 999_999);
+
+    assertThat(next(rebuilt, List.of()).resolution().refit()).isNull();
+  }
+
+  @Test
+  void aPassThatNeedsTooMuchMemoryIsHalved() throws IOException {
+    List<Object> answers = answers(original);
+    EpochWorkers.Factory small =
+        (base, mentions) -> new OverflowingWorkers(local.workers.begin(base, mentions), 50);
+
+    Manifest rebuilt =
+        new SnapshotRebuilder(local.site, small, SEARCH).rebuild(original, blob -> false);
+
+    assertThat(rebuilt.resolution().score()).isEqualTo(original.resolution().score());
+    assertThat(answers(rebuilt)).isEqualTo(answers);
+  }
+
+  @Test
+  void whatLaterPassesReplaceIsDeletedAtOnce() throws IOException {
+    Set<Long> before = storedBlobs();
+
+    Manifest rebuilt = builder.rebuilder().rebuild(original, blob -> false);
+
+    Set<Long> expected = new HashSet<>(before);
+    rebuilt.segments().forEach(stack -> stack.forEach(segment -> expected.add(segment.blob())));
+    assertThat(storedBlobs()).isEqualTo(expected);
+  }
+
+  @Test
+  void aNewerFormatIsRefused() {
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest newer = withFormat(new FormatVersions(now.record(), now.tables() + 1, now.model(), 0));
+
+    assertThatThrownBy(() -> Manifest.fromBytes(newer.toBytes()))
+        .isInstanceOf(FormatVersions.FormatTooNewException.class)
+        .hasMessageContaining("newer version of coref");
+  }
+
+  /** Overflows whenever a stage has summarized more than so many mentions. */
+  private record OverflowingWorkers(EpochWorkers workers, long mentions) implements EpochWorkers {
+    @Override
+    public Counters run(Stage stage) {
+      Counters tally = workers.run(stage);
+      if (tally.get("summarized") > mentions) {
+        throw new ShardOverflowException("too many");
+      }
+      return tally;
+    }
+
+    @Override
+    public Sharding sharding() {
+      return workers.sharding();
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return workers.reports();
+    }
+
+    @Override
+    public void close() {
+      workers.close();
+    }
+  }
+
+  private static Mention mention(String id, int person) {
+    String word = Integer.toString(person * 7919 + 500_000, 26);
+    String name = "Ana" + (char) ('a' + person % 26) + " " + letters(word);
+    Map<String, String> attrs =
+        Map.of("email", word + "@example.org", "birth_date", (1900 + person % 97) + "-04-09");
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  private static String letters(String word) {
+    StringBuilder letters = new StringBuilder();
+    word.chars().forEach(c -> letters.append((char) (c <= '9' ? c - '0' + 'q' : c)));
+    return letters.toString();
+  }
+
+  private static LogEntry ruling(Decision.Kind kind, String one, String other, long ticket) {
+    DecisionEvent.Attribution signature = new DecisionEvent.Attribution(ticket, 0, "", "");
+    return LogEntry.of(new DecisionEvent(new Decision(kind, one, other), false, signature));
+  }
+
+  private Manifest next(Manifest base, List<LogEntry> batches) throws IOException {
+    for (LogEntry batch : batches) {
+      local.storage.log().appender().append(batch).join();
+    }
+    return builder.build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  /** No valid mention is known to fail, so their stored bodies lose the last byte. */
+  private void makeUnreadable(List<String> ids) {
+    Stage truncate =
+        (shard, mail, tally) -> {
+          for (String id : ids) {
+            long handle = ShardLookup.keyOf(id);
+            if (shard.sharding().shardOf(handle) == shard.index()) {
+              byte[] body = shard.get(InferenceTables.MENTIONS, handle);
+              shard.put(InferenceTables.MENTIONS, handle, Arrays.copyOf(body, body.length - 1));
+            }
+          }
+        };
+    RebuildPassExecutor edit = new RebuildPassExecutor(local.site, local.workers, SEARCH, original);
+    edit.run(workers -> workers.run(truncate));
+    original = edit.result(original.resolution(), original.provenance());
+  }
+
+  private Map<String, String> assignment(Manifest snapshot) throws IOException {
+    Map<String, String> entityOf = new HashMap<>();
+    forEachMention(
+        snapshot,
+        (lookup, handle) ->
+            entityOf.put(
+                ShardLookup.idOf(lookup.rows().get(InferenceTables.MENTIONS, handle)),
+                EntityIds.format(lookup.assignment(handle).entity())));
+    return entityOf;
+  }
+
+  private long scoreFromText(Manifest snapshot) throws IOException {
+    Model model =
+        BlobModelStore.load(local.storage.blobs(), snapshot.resolution().model().address());
+    Map<Long, Summary> entities = new HashMap<>();
+    forEachMention(
+        snapshot,
+        (lookup, handle) ->
+            entities
+                .computeIfAbsent(lookup.assignment(handle).entity(), absent -> model.empty())
+                .add(
+                    model
+                        .summarize(lookup.evidence(handle))
+                        .tie(MentionConstraints.now(lookup.rows(), handle))));
+    return entities.values().stream().mapToLong(Summary::score).sum();
+  }
+
+  private void forEachMention(Manifest snapshot, ObjLongConsumer<ShardLookup> visitor)
+      throws IOException {
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.site.segments().open(stack)) {
+        ShardLookup lookup = new ShardLookup(view, snapshot.resolution());
+        view.scan(
+            InferenceTables.MENTIONS,
+            (handle, row) -> {
+              visitor.accept(lookup, handle);
+              return true;
+            });
+      }
+    }
+  }
+
+  private Manifest withFormat(FormatVersions format) {
+    ResolutionState resolution = original.resolution();
+    return new Manifest(
+        original.epoch(),
+        0,
+        original.cut(),
+        resolution,
+        0,
+        original.stacks(),
+        original.report(),
+        new Provenance(format, null));
+  }
+
+  private Set<Long> derivedBlobs() {
+    Set<Long> blobs = new HashSet<>();
+    for (List<Segment> stack : original.segments()) {
+      stack.stream()
+          .filter(s -> s.family() != TableFamily.RECORD)
+          .forEach(s -> blobs.add(s.blob()));
+    }
+    return blobs;
+  }
+
+  private Set<Long> storedBlobs() throws IOException {
+    return new HashSet<>(
+        local.storage.blobs().list().stream().map(BlobStore.ListedBlob::id).toList());
+  }
+
+  /** Also from the folder of local copies, so that a read of one fails. */
+  private Set<Long> delete(Set<Long> blobs) throws IOException {
+    local.storage.blobs().deleteAll(List.copyOf(blobs));
+    local.site.segments().deleteReleased();
+    local.site.segments().deleteReleased();
+    return blobs;
+  }
+
+  /** The assignment, the feed of changes, a search, and the members of the large entity. */
+  private List<Object> answers(Manifest snapshot) {
+    SnapshotReader reader = reader(snapshot);
+    StringBuilder assignments = new StringBuilder();
+    for (HandleRange rest = HandleRange.ALL; rest != null; ) {
+      LineChunk chunk = reader.assignments(rest).join();
+      assignments.append(new String(chunk.lines(), StandardCharsets.UTF_8));
+      rest = chunk.rest();
+    }
+    ChangeFeed feed = ChangeFeed.of(0, 3, List.of(EntityChange.Kind.values()));
+    SearchRequest query = new SearchRequest(mention("", 50).name(), null, Map.of(), 1);
+    List<Mention> members =
+        reader
+            .entity(entityOf("large0", snapshot), 1000, null)
+            .join()
+            .orElseThrow()
+            .mentions()
+            .items();
+    assertThat(members).hasSize(LARGE);
+    List<Object> answers =
+        List.of(
+            reader.changes(feed, 1000).join().items(),
+            reader.search(query).join(),
+            Set.copyOf(members),
+            assignments.toString().lines().toList());
+    assertThat(answers).allMatch(answer -> !((Collection<?>) answer).isEmpty());
+    return answers;
+  }
+
+  private String entityOf(String mention, Manifest snapshot) {
+    return reader(snapshot).mention(mention).join().orElseThrow().entity();
+  }
+
+  private SnapshotReader reader(Manifest snapshot) {
+    return new SnapshotReader(
+        snapshot,
+        (epoch, shard, request) -> {
+          try (ShardView view = local.site.segments().open(snapshot, shard)) {
+            return CompletableFuture.completedFuture(
+                ShardQueryHandler.answer(view, snapshot.resolution().generation(), request));
+          } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package coref.inference;
+
+import coref.inference.context.RoundContext;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.ExtractConstrainedStage;
+import coref.inference.stages.rounds.Rounds;
+import java.util.List;
+
+/**
+ * Makes the entities obey the analysts' decisions, after the search of an epoch that has news of
+ * any.
+ */
+final class ConstraintEnforcer {
+  private ConstraintEnforcer() {}
+
+  /**
+   * Returns the tallies of any further rounds.
+   *
+   * @param totals of the epoch's reading and dispatching; the docket's counts are added
+   * @throws ShardOverflowException if the decisions concern too much for one shard
+   */
+  static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
+    long news = totals.get(DecisionStages.RULINGS) + totals.get(DecisionStages.RELEASED);
+    if (news == 0) {
+      return List.of();
+    }
+    totals.add(DecisionStages.hear(workers));
+    long summoned = totals.get(DecisionStages.SUMMONED);
+    if (summoned == 0) {
+      return List.of();
+    }
+    if (summoned > DecisionStages.MOST_SUMMONED) {
+      throw new ShardOverflowException("decisions concern over " + summoned + " mentions");
+    }
+    totals.add(DecisionStages.rule(workers, context.generation()));
+    workers.run(new ExtractConstrainedStage(context));
+    return Rounds.regroup(workers, context);
+  }
+}

@@ -1,0 +1,232 @@
+package coref.inference;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RoundContext;
+import coref.inference.context.RoundContext.BlockingMode;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.MentionInput.NamePass;
+import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.attach.SendRevisionsStage;
+import coref.inference.stages.attach.SummarizeMentionsStage;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.fitting.DetectCommonValuesStage;
+import coref.inference.stages.fitting.DetectCommonValuesStage.ModelToCheck;
+import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.refit.RefitController;
+import coref.inference.stages.refit.RefitController.CorpusSize;
+import coref.inference.stages.refit.RefitController.ModelState;
+import coref.inference.stages.rounds.Rounds;
+import coref.inference.stages.rounds.StoppingRule;
+import coref.model.Model;
+import java.util.List;
+
+/** Drives the stages of an epoch. It sees tallies and a bounded sample, never the corpus. */
+public final class EpochResolver {
+  /** The new resolution, the whole epoch's {@link CounterNames}, and those of each round. */
+  public record Result(ResolutionState resolution, Counters totals, List<Counters> rounds) {}
+
+  /** Of the mentions of an epoch. */
+  private static final double NOTABLE_SHARE = 0.02;
+
+  private final ModelStore models;
+  private final InferenceSettings settings;
+  private final Model given;
+  private final RefitController refitting;
+
+  /** With a model given, none is ever fitted. */
+  public EpochResolver(ModelStore models, InferenceSettings settings, Model given) {
+    this.models = models;
+    this.settings = settings;
+    this.given = given;
+    this.refitting = new RefitController(models, settings);
+  }
+
+  /**
+   * Takes up the source's mentions and any work left over. Once the stages that it leaves deferred
+   * have run, every mention is assigned, and {@link InferenceTables#CHANGES} says what became
+   * different.
+   *
+   * @param refit whether to begin a refit although the corpus has not outgrown its model
+   * @throws coref.inference.context.ShardOverflowException if the source has to be taken in shares
+   */
+  public Result advance(
+      FusingWorkers workers, ResolutionState previous, MentionInput source, boolean refit) {
+    ModelRef known = previous.model();
+    RecoveryPass recovery = source.recovery();
+    ModelToCheck watch =
+        given != null || recovery != null
+            ? null
+            : new ModelToCheck(models, known == null ? null : known.address());
+    Counters totals = new ReadMentionsStage(source, settings.taskBytes(), watch).runOn(workers);
+    long epoch = previous.epoch() + 1;
+    ModelState state =
+        new ModelState(previous.model(), previous.generation(), previous.score(), previous.refit());
+    long atMost = previous.mentions() + totals.get(ReadMentionsStage.READ);
+    NamePass byName = source.namePass();
+    // Such a pass has all of the epoch's mentions of its names, which is no surge.
+    Stage count =
+        byName == null
+            ? DetectCommonValuesStage.of(known, previous.mentions(), atMost)
+            : DetectCommonValuesStage.of(known, byName.before(), byName.after());
+    Stage admit = new AdmitMentionsStage(previous.generation()).then(count);
+    if (recovery != null || previous.quarantine().mentions() > 0) {
+      admit = admit.then(new UpdateQuarantineStage(previous, models, recovery));
+    }
+    // If no fit is near, mentions are summarized in the task that admits them.
+    // A corpus that has more of some names than of others would mislead a fit.
+    boolean biased = byName != null && !byName.last();
+    boolean mayFit = source.beginsLoad() || (!biased && RefitController.isCheap(previous, atMost));
+    boolean stays = known != null && (recovery != null || !mayFit);
+    long read = totals.get(ReadMentionsStage.READ);
+    // Most mentions of an epoch that doubles the corpus would find no old entity to join.
+    boolean doubling = byName == null ? read > previous.mentions() : byName.doubling();
+    boolean attaching =
+        read > 0
+            && !doubling
+            && recovery == null
+            && settings.placement() == InferenceSettings.PlacementStrategy.EDGES;
+    BlockingMode mode = attaching ? BlockingMode.ATTACHING : BlockingMode.LISTING;
+    Counters admitted =
+        workers.run(
+            stays ? admit.then(dispatch(revisions(epoch, state, mode, known, recovery))) : admit);
+    admitted.sums().forEach(totals::add);
+    long mentions = previous.mentions() + totals.get(CounterNames.ADDED);
+    if (mentions == 0) {
+      return new Result(previous, totals, List.of());
+    }
+    CorpusSize size =
+        new CorpusSize(mentions, previous.companies() + totals.get(CounterNames.COMPANIES));
+    if (!stays) {
+      state =
+          given == null
+              ? refitting.beforeSearch(workers, previous, state, size, refit, source)
+              : new ModelState(
+                  refitting.save(given, size), state.generation(), state.score(), null);
+    }
+    ModelRef storedUnder = state.model();
+    if (recovery == null) {
+      state = refitting.amend(state, DetectCommonValuesStage.reported(admitted));
+    }
+    // With no entities, none is stored under another model.
+    ModelRef former = known == null ? state.model() : storedUnder;
+    SendRevisionsStage revisions = revisions(epoch, state, mode, former, recovery);
+    RoundContext search = revisions.context();
+    Counters dispatched = admitted;
+    if (!stays || !state.model().equals(storedUnder)) {
+      // It drops the messages of an earlier SummarizeMentionsStage, and overwrites its rows.
+      dispatched = workers.run(dispatch(revisions));
+      totals.add(dispatched);
+    }
+    boolean refitted = !storedUnder.equals(known);
+    Slice review = recovery == null ? refitting.review(state, refitted) : null;
+    boolean quarantines = recovery != null && recovery.quarantines();
+    List<Counters> rounds =
+        Rounds.search(
+            workers,
+            quarantines ? search.withoutRounds() : search,
+            revisions,
+            review,
+            (attaching || byName != null) && review == null
+                ? StoppingRule.afterAttaching(read)
+                : StoppingRule.THOROUGH);
+    rounds.forEach(totals::add);
+    for (Counters round : ConstraintEnforcer.enforce(workers, context(epoch, state), totals)) {
+      rounds.add(round);
+      totals.add(round);
+    }
+    long score = state.score() + totals.get(CounterNames.GAIN);
+    ModelRef model = state.model();
+    if (!refitted) {
+      model = NewSourceDetector.add(model, dispatched, totals.get(CounterNames.ADDED), models);
+    }
+    state = new ModelState(model, state.generation(), score, state.refit());
+    if (review != null) {
+      state = RefitController.reviewed(state, review);
+    }
+    if (recovery != null) {
+      state = refitting.duringRecovery(workers, state, size, epoch, recovery);
+    } else if (biased) {
+      state = refitting.standStill(workers, state, epoch);
+    } else if (given == null) {
+      state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
+    }
+
+    long restless =
+        totals.get(CounterNames.RESTLESS) + (isWorthUnsealingNow(totals, previous, review) ? 1 : 0);
+    ResolutionState resolution =
+        new ResolutionState(
+            epoch,
+            mentions,
+            previous.entities() + totals.get(CounterNames.ENTITIES),
+            state.score(),
+            previous.conflicts() + totals.get(CounterNames.CONFLICTS),
+            state.model(),
+            state.generation(),
+            restless,
+            state.refit(),
+            restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
+            size.companies(),
+            previous.decisions() + totals.get(DecisionStages.STANDING),
+            previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
+            UpdateQuarantineStage.after(previous.quarantine(), totals));
+    return new Result(resolution, totals, rounds);
+  }
+
+  /**
+   * Whether the mentions that were marked for {@link coref.inference.updates.SubEntityExpander}
+   * call for an epoch of their own. A large day always marks a few, which wait for the next
+   * mentions. So do those of an idle epoch, or an entity that comes together again would keep the
+   * service busy for ever.
+   */
+  private static boolean isWorthUnsealingNow(
+      Counters totals, ResolutionState previous, Slice review) {
+    long marked = totals.get(CounterNames.UNSEALED);
+    long read = totals.get(ReadMentionsStage.READ);
+    return marked > 0
+        && (review != null
+            || read > previous.mentions()
+            || (read > 0 && marked >= NOTABLE_SHARE * read));
+  }
+
+  /**
+   * Revisions are sent in the stage before {@link
+   * coref.inference.stages.attach.InitialClusteringStage}, which attaching puts off.
+   */
+  private static Stage dispatch(SendRevisionsStage revisions) {
+    Stage dispatch = new SummarizeMentionsStage(revisions.context());
+    return revisions.context().attaching() ? dispatch : dispatch.then(revisions);
+  }
+
+  private SendRevisionsStage revisions(
+      long epoch,
+      ModelState state,
+      BlockingMode mode,
+      ModelRef storedUnder,
+      RecoveryPass recovery) {
+    return new SendRevisionsStage(
+        context(epoch, state).with(mode), storedUnder.address(), recovery == null);
+  }
+
+  private RoundContext context(long epoch, ModelState state) {
+    return new RoundContext(
+        epoch,
+        0,
+        settings,
+        models,
+        state.model().address(),
+        state.generation(),
+        BlockingMode.LISTING);
+  }
+}

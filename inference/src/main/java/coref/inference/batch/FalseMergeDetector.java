@@ -1,0 +1,178 @@
+package coref.inference.batch;
+
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+
+/**
+ * Finds the {@link SuspectedFalseMerge}s among the largest entities, from a few mentions of each.
+ * An entity, its pages and its mentions are on different shards, so this takes a stage for each
+ * step.
+ */
+final class FalseMergeDetector {
+  /** How many of the largest entities are examined, over all shards. */
+  private static final int EXAMINED = 8192;
+
+  private static final int SAMPLE = 12;
+  private static final int MIN_SIZE = 4;
+  private static final int NAMES_SHOWN = 5;
+
+  /** Two mentions contradict each other if, alone, they would lose this much by being together. */
+  private static final long CONTRADICTION = 5L * FixedPoint.NAT;
+
+  // No other stage runs between these, so they have the channels to themselves.
+  private static final int ON_PAGE = 0;
+  private static final int HANDLES = 1;
+  private static final int BODIES = 2;
+
+  private FalseMergeDetector() {}
+
+  /** The most suspect entities, the worst first. */
+  static List<SuspectedFalseMerge> run(
+      Workers workers, ModelStore models, ResolutionState resolution, int limit) {
+    int generation = resolution.generation();
+    workers.run(new SampleMembersStage(generation));
+    workers.run(new ReadPagesStage(generation));
+    workers.run(new FetchMentionsStage());
+    Counters found =
+        workers.run(
+            new CompareMentionsStage(generation, models, resolution.model().address(), limit));
+    return worst(found.notes().stream().map(SuspectedFalseMerge::fromBytes).toList(), limit);
+  }
+
+  private static List<SuspectedFalseMerge> worst(List<SuspectedFalseMerge> suspects, int limit) {
+    return suspects.stream().sorted(SuspectedFalseMerge.WORST_FIRST).limit(limit).toList();
+  }
+
+  /** At an entity's home: draws members of the shard's largest entities. */
+  private record SampleMembersStage(int generation) implements Stage {
+    private record LargeEntity(long id, EntityMembers members) {}
+
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      int wanted = Math.max(SAMPLE, EXAMINED / shard.sharding().shards());
+      PriorityQueue<LargeEntity> largest =
+          new PriorityQueue<>(Comparator.comparingLong(entity -> entity.members.size()));
+      shard.scan(
+          InferenceTables.of(generation).entities(),
+          (id, row) -> {
+            EntityMembers members = EntityMembers.readFrom(new ByteReader(row));
+            if (members.size() >= MIN_SIZE) {
+              largest.add(new LargeEntity(id, members));
+            }
+            if (largest.size() > wanted) {
+              largest.remove();
+            }
+            return true;
+          });
+      for (LargeEntity entity : largest) {
+        long size = entity.members.size();
+        new SplittableRandom(entity.id)
+            .longs(0, size)
+            .distinct()
+            .limit(Math.min(SAMPLE, size))
+            .forEach(place -> request(entity, place, mail));
+      }
+    }
+
+    private static void request(LargeEntity entity, long place, Exchange mail) {
+      long[] handles = entity.members.handles();
+      if (place < handles.length) {
+        mail.post(HANDLES, handles[(int) place]).fixed64(entity.id);
+        return;
+      }
+      place -= handles.length;
+      for (EntityMembers.MemberPage page : entity.members.pages()) {
+        if (place < page.size()) {
+          mail.post(ON_PAGE, page.id()).fixed64(entity.id).varint(place);
+          return;
+        }
+        place -= page.size();
+      }
+    }
+  }
+
+  /** At a page's shard: turns places on the page into handles. */
+  private record ReadPagesStage(int generation) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      mail.each(HANDLES, (handle, in) -> mail.post(HANDLES, handle).fixed64(in.fixed64()));
+      mail.each(
+          ON_PAGE,
+          (page, in) -> {
+            long entity = in.fixed64();
+            mail.post(HANDLES, lookup.page(page)[(int) in.varint()]).fixed64(entity);
+          });
+    }
+  }
+
+  /** At a mention's shard: sends its body to its entity's home. */
+  private record FetchMentionsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      mail.each(
+          HANDLES,
+          (handle, in) ->
+              mail.post(BODIES, in.fixed64()).bytes(shard.get(InferenceTables.MENTIONS, handle)));
+    }
+  }
+
+  /** At an entity's home: compares the drawn mentions, and reports the shard's worst entities. */
+  private record CompareMentionsStage(
+      int generation, ModelStore models, String modelAddress, int limit) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      Model model = models.load(modelAddress);
+      List<SuspectedFalseMerge> suspects = new ArrayList<>();
+      mail.byKey(
+          BODIES,
+          in -> ShardLookup.mentionOf(in.bytes()),
+          (entity, mentions) -> {
+            double discord = discord(mentions.stream().map(model::summarize).toList());
+            if (discord > 0) {
+              List<String> names =
+                  mentions.stream()
+                      .map(Mention::name)
+                      .distinct()
+                      .sorted()
+                      .limit(NAMES_SHOWN)
+                      .toList();
+              suspects.add(
+                  new SuspectedFalseMerge(entity, lookup.members(entity).size(), discord, names));
+            }
+          });
+      worst(suspects, limit).forEach(suspect -> tally.note(suspect.toBytes()));
+    }
+
+    private static double discord(List<Summary> mentions) {
+      int pairs = 0;
+      int contradictions = 0;
+      for (int i = 0; i < mentions.size(); i++) {
+        for (int j = 0; j < i; j++) {
+          pairs++;
+          contradictions += mentions.get(i).gain(mentions.get(j)) < -CONTRADICTION ? 1 : 0;
+        }
+      }
+      return (double) contradictions / pairs;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package coref.inference.batch;
+
+import coref.inference.context.InMemoryModelStore;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.Model;
+import coref.model.codec.ByteReader;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/** A corpus that is resolved in this process's memory. Mentions may be added again and again. */
+public final class InMemoryResolver extends BatchJob implements AutoCloseable {
+  private final InMemoryWorkers workers;
+
+  /** With a null model, one is fitted. The answer does not depend on the threads. */
+  public InMemoryResolver(int shards, int threads, InferenceSettings settings, Model model) {
+    this(new InMemoryWorkers(shards, threads), settings, model);
+  }
+
+  private InMemoryResolver(InMemoryWorkers workers, InferenceSettings settings, Model model) {
+    super(workers, new InMemoryModelStore(), settings, model);
+    this.workers = workers;
+  }
+
+  /** Gives each mention's id and its entity. */
+  public void forEachAssignment(ObjLongConsumer<String> consumer) {
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      forEachAssignment(new ShardLookup(workers.rows(shard), resolution()), consumer);
+    }
+  }
+
+  /** Gives the handles of each entity's mentions, and its id. */
+  public void forEachEntity(ObjLongConsumer<long[]> consumer) {
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      workers
+          .rows(shard)
+          .scan(
+              InferenceTables.of(resolution().generation()).entities(),
+              (entity, row) -> {
+                EntityMembers members = EntityMembers.readFrom(new ByteReader(row));
+                LongArrayList handles = new LongArrayList(members.handles());
+                for (EntityMembers.MemberPage page : members.pages()) {
+                  handles.addElements(handles.size(), at(page.id()).page(page.id()));
+                }
+                consumer.accept(handles.toLongArray(), entity);
+                return true;
+              });
+    }
+  }
+
+  /** The bodies that lost to another with the same id and revision. */
+  public List<Mention> conflicts() {
+    List<Mention> conflicts = new ArrayList<>();
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      workers
+          .rows(shard)
+          .scan(InferenceTables.CONFLICTS, (key, row) -> conflicts.add(ShardLookup.mentionOf(row)));
+    }
+    return conflicts;
+  }
+
+  /** The shard that holds the key. */
+  public ShardLookup at(long key) {
+    return new ShardLookup(workers.rows(workers.sharding().shardOf(key)), resolution());
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+}

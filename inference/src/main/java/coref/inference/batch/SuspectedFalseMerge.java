@@ -1,0 +1,42 @@
+package coref.inference.batch;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * An entity that may have swallowed others.
+ *
+ * <p>A runaway is held together by a chain of weak links, so two of its mentions taken at random
+ * contradict each other, which those of a true entity rarely do, however large it is.
+ *
+ * @param discord the share of its sampled pairs of mentions that contradict each other
+ * @param names a few of the names in it
+ */
+public record SuspectedFalseMerge(long entity, long size, double discord, List<String> names) {
+  /** By about how many of its mentions are someone else's. */
+  static final Comparator<SuspectedFalseMerge> WORST_FIRST =
+      Comparator.comparingDouble((SuspectedFalseMerge suspect) -> -suspect.size * suspect.discord)
+          .thenComparingLong(SuspectedFalseMerge::entity);
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter().fixed64(entity).varint(size);
+    out.fixed64(Double.doubleToLongBits(discord));
+    names.forEach(out::string);
+    return out.toBytes();
+  }
+
+  static SuspectedFalseMerge fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long entity = in.fixed64();
+    long size = in.varint();
+    double discord = Double.longBitsToDouble(in.fixed64());
+    List<String> names = new ArrayList<>();
+    while (in.hasMore()) {
+      names.add(in.string());
+    }
+    return new SuspectedFalseMerge(entity, size, discord, names);
+  }
+}

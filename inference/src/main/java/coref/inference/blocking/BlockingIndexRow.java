@@ -1,0 +1,95 @@
+package coref.inference.blocking;
+
+import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
+import coref.inference.blocking.BlockingKeyUpdates.Operation;
+import coref.inference.schema.EntityIds;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.factors.EntitySignature;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * A row of the key index: how many entities hold one key, and which, up to a cap. Of a fuller block
+ * the largest are listed, since they are the likeliest to be meant.
+ *
+ * <p>Most rows are one small entity, in eight bytes. A row is a list of varints: an even one is a
+ * {@linkplain EntityIds#flip flipped} id of rank 0, and an odd one is that plus one, followed by a
+ * rank. If that rank is 0, the number is no id, but counts the holders that are not listed. Each id
+ * ends with the entity's {@link EntitySignature}.
+ *
+ * @param holders exact until the block has been over its cap, and a little low after that
+ * @param listed the largest first. Until it is stored it may exceed the cap
+ */
+public record BlockingIndexRow(long holders, List<KeyUpdate> listed) {
+  public static final int CAP = 24;
+  private static final int POSTING_BYTES = 5 + EntitySignature.BYTES;
+  private static final byte[] NO_ROW = new byte[0];
+
+  private static final Comparator<KeyUpdate> LARGEST_FIRST =
+      (one, other) ->
+          one.rank() == other.rank()
+              ? Long.compare(one.entity(), other.entity())
+              : other.rank() - one.rank();
+
+  /** The block in the row, which may be null, after the news. */
+  public static BlockingIndexRow of(byte[] row, List<KeyUpdate> news) {
+    List<KeyUpdate> listed =
+        new ArrayList<>(news.size() + (row == null ? 0 : row.length / POSTING_BYTES));
+    long holders = 0;
+    for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
+      long number = in.varint();
+      int rank = (number & 1) == 0 ? 0 : in.count();
+      if ((number & 1) == 1 && rank == 0) {
+        holders += number >> 1;
+      } else {
+        listed.add(KeyUpdate.stored(EntityIds.flip(number & ~1L), rank, in.fixed24()));
+        holders++;
+      }
+    }
+    int stored = listed.size();
+    for (KeyUpdate posting : news) {
+      Operation kind = posting.news();
+      holders += kind == Operation.REMOVES ? -1 : kind == Operation.HOLDS ? 0 : 1;
+      int place = 0;
+      while (place < stored && listed.get(place).entity() != posting.entity()) {
+        place++;
+      }
+      if (place < stored) {
+        listed.remove(place);
+        stored--;
+      }
+      if (kind != Operation.REMOVES) {
+        listed.add(posting);
+      }
+    }
+    if (!news.isEmpty() && listed.size() > 1) {
+      listed.sort(LARGEST_FIRST);
+    }
+    return new BlockingIndexRow(Math.max(holders, listed.size()), listed);
+  }
+
+  /** No bytes if nobody holds the key. */
+  public byte[] toRow() {
+    ByteWriter out = new ByteWriter(POSTING_BYTES * Math.min(CAP, listed.size()) + 12);
+    long unlisted = holders;
+    int room = CAP;
+    for (KeyUpdate posting : listed) {
+      if (room-- > 0) {
+        unlisted--;
+        long number = EntityIds.flip(posting.entity());
+        if (posting.rank() == 0) {
+          out.varint(number);
+        } else {
+          out.varint(number | 1).varint(posting.rank());
+        }
+        out.fixed(posting.signature(), EntitySignature.BYTES);
+      }
+    }
+    if (unlisted > 0) {
+      out.varint(unlisted << 1 | 1).varint(0);
+    }
+    return out.toBytes();
+  }
+}

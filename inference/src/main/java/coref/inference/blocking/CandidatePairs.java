@@ -1,0 +1,30 @@
+package coref.inference.blocking;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+import coref.model.factors.EntitySignature;
+
+/**
+ * Tells an entity of candidates, with which it shares a key that so many entities hold.
+ *
+ * @param mismatches of its {@link EntitySignature} with each candidate's
+ */
+public record CandidatePairs(long key, long holders, long[] candidates, byte[] mismatches) {
+  /** With no mismatches. */
+  public CandidatePairs(long key, long holders, long[] candidates) {
+    this(key, holders, candidates, new byte[candidates.length]);
+  }
+
+  public void send(long entity, Exchange mail) {
+    mail.post(MessageChannels.PAIRS, entity)
+        .key(key)
+        .varint(holders)
+        .keys(candidates)
+        .bytes(mismatches);
+  }
+
+  public static CandidatePairs read(ByteReader in) {
+    return new CandidatePairs(in.key(), in.varint(), in.keys(), in.bytes());
+  }
+}

@@ -1,0 +1,58 @@
+package coref.inference.context;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.moves.WorkCounter;
+
+/** The names of what the stages tally. */
+public final class CounterNames {
+  /** Mentions whose id is new. */
+  public static final String ADDED = "added";
+
+  public static final String REVISED = "revised";
+  public static final String CONFLICTS = "conflicts";
+
+  /** The change in the number of entities. */
+  public static final String ENTITIES = "entities";
+
+  /** The change in the score. */
+  public static final String GAIN = "gain";
+
+  public static final String PROPOSALS = "proposals";
+  public static final String ACCEPTED = "accepted";
+  public static final String WORK = "work";
+
+  /** Pairs of entities that share a key, once for each key. */
+  public static final String PAIRS = "pairs";
+
+  /** Pairs that were scored. */
+  public static final String OFFERS = "offers";
+
+  /** Pairs with something to gain. */
+  public static final String EDGES = "edges";
+
+  /** Mentions whose entity left its home for a round. */
+  public static final String MOVED_MENTIONS = "moved_mentions";
+
+  /** Sealed mentions that were marked to be sampled again, one by one. */
+  public static final String UNSEALED = "unsealed";
+
+  /** Offers that were not scored, since the two entities together would be too large to hold. */
+  public static final String OVERSIZED_OFFERS = "oversized_offers";
+
+  /** The change in the number of mentions of companies. */
+  public static final String COMPANIES = "companies";
+
+  /** The mentions of large entities with an edge that the round did not follow. */
+  public static final String LARGE_WAITING = "large_waiting";
+
+  public static final String RESTLESS = "restless";
+  public static final String PAGES_MOVED = "pages_moved";
+
+  private CounterNames() {}
+
+  public static void add(WorkCounter effort, Counters tally) {
+    tally.add(PROPOSALS, effort.proposals());
+    tally.add(ACCEPTED, effort.accepted());
+    tally.add(WORK, effort.work());
+  }
+}

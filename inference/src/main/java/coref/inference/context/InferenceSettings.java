@@ -1,0 +1,110 @@
+package coref.inference.context;
+
+import coref.inference.sampler.SamplerSettings;
+import java.io.Serializable;
+
+/**
+ * How an epoch searches.
+ *
+ * @param rounds the most rounds in one epoch; what is left then is carried to the next
+ * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
+ * @param fullMentions how many mentions a shard takes in an epoch of a load
+ * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
+ */
+public record InferenceSettings(
+    long seed,
+    SamplerSettings tactics,
+    PlacementStrategy placement,
+    int rounds,
+    long sliceMentions,
+    long fullMentions,
+    long taskBytes)
+    implements Serializable {
+
+  /** Sampling an entity takes about so many times the bytes of its row. */
+  private static final int ENTITY_EXPANSION = 8;
+
+  /** Indexing a moved entity's values takes about 26 times the bytes of its row. Leave room. */
+  private static final int MOVE_EXPANSION = 64;
+
+  /** Summaries, their copies and their terms take at worst about so many times the text's bytes. */
+  private static final int TEXT_EXPANSION = 16;
+
+  public static final InferenceSettings STANDARD =
+      new InferenceSettings(
+          0, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 12, 50_000, 512 << 20);
+
+  /** With epochs of any size. */
+  public InferenceSettings(
+      long seed,
+      SamplerSettings tactics,
+      PlacementStrategy placement,
+      int rounds,
+      long sliceMentions,
+      long taskBytes) {
+    this(seed, tactics, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
+  }
+
+  /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
+  public enum PlacementStrategy {
+    /** By name at first, then in super-entities along scored edges. */
+    EDGES,
+    /** By name at first, then at random: no super-entities. */
+    NAMES,
+    /** At random in every round, as in the paper. */
+    RANDOM
+  }
+
+  /** Whether so many mentions fill an epoch. */
+  public boolean isFull(long mentions, int shards) {
+    return mentions >= fullMentions * shards;
+  }
+
+  /** In how many passes an epoch takes so many mentions, so that none is much more than full. */
+  public int passes(long mentions, int shards) {
+    return 1 + (int) (mentions / (1.25 * fullMentions * shards));
+  }
+
+  /** An entity of this size accepts no more mentions, since a task has to unpack it whole. */
+  public long entityBytes() {
+    return taskBytes / ENTITY_EXPANSION;
+  }
+
+  /**
+   * The largest published entity that may move. One task has to rewrite all of its values in the
+   * index of names, and a smaller pass does not make that less.
+   */
+  public long movableBytes() {
+    return taskBytes / MOVE_EXPANSION;
+  }
+
+  /** How much stored text one task may summarize, in a slice of a refit or of a rebuild. */
+  public long textBytes() {
+    return taskBytes / TEXT_EXPANSION;
+  }
+
+  public InferenceSettings withFullMentions(long fullMentions) {
+    return new InferenceSettings(
+        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+
+  public InferenceSettings withSliceMentions(long sliceMentions) {
+    return new InferenceSettings(
+        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+
+  public InferenceSettings withTaskBytes(long taskBytes) {
+    return new InferenceSettings(
+        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+
+  public InferenceSettings withTactics(SamplerSettings tactics) {
+    return new InferenceSettings(
+        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+
+  public InferenceSettings withSeed(long seed) {
+    return new InferenceSettings(
+        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+  }
+}

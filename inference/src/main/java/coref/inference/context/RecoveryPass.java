@@ -1,0 +1,34 @@
+package coref.inference.context;
+
+import coref.inference.dataflow.KeyRange;
+import java.io.Serializable;
+
+/**
+ * What a pass does in an epoch that has kept failing. Such a pass does no optional work, since that
+ * might be what fails: it takes no step of a refit, and drops the search that was carried over.
+ *
+ * @param keys the quarantined mentions that {@code RETRY} and {@code CONFIRM} concern
+ * @param error what to record as the reason for a quarantine
+ */
+public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
+    implements Serializable {
+  /** What becomes of the mentions. */
+  public enum RecoveryAction {
+    /** The source's mentions are resolved as usual. */
+    RESOLVE,
+    /** They are stored and quarantined. Some of them may be innocent, so all are pending. */
+    SUSPECT,
+    /** The source's one mention is stored and quarantined, until a retry is requested. */
+    QUARANTINE,
+    /** Pending mentions leave the quarantine, and are resolved. */
+    RETRY,
+    /** A pending mention has failed alone, and stays until a retry is requested. */
+    CONFIRM,
+    /** There are no mentions. The refit, if any, is given up. */
+    ABANDON_REFIT
+  }
+
+  public boolean quarantines() {
+    return action == RecoveryAction.SUSPECT || action == RecoveryAction.QUARANTINE;
+  }
+}

@@ -1,0 +1,75 @@
+package coref.inference.context;
+
+import coref.inference.dataflow.RowReader;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.InferenceTables;
+import coref.model.Model;
+import coref.model.codec.Hashes;
+import java.io.Serializable;
+
+/** What every stage of a round is told. */
+public record RoundContext(
+    long epoch,
+    int round,
+    InferenceSettings settings,
+    ModelStore models,
+    String modelAddress,
+    int generation,
+    BlockingMode mode)
+    implements Serializable {
+
+  /** How entities use the key index. */
+  public enum BlockingMode {
+    /** It lists every entity, and those that change look for candidates. */
+    LISTING,
+    /** It is only read, by new mentions that look for old entities to join. */
+    ATTACHING,
+    /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
+    RESCORING
+  }
+
+  public RoundContext with(BlockingMode mode) {
+    return new RoundContext(epoch, round, settings, models, modelAddress, generation, mode);
+  }
+
+  /** For a search that ends after its first sampling, and carries the rest over. */
+  public RoundContext withoutRounds() {
+    return new RoundContext(
+        epoch, settings.rounds(), settings, models, modelAddress, generation, mode);
+  }
+
+  public RoundContext nextRound() {
+    return new RoundContext(epoch, round + 1, settings, models, modelAddress, generation, mode);
+  }
+
+  public boolean attaching() {
+    return mode == BlockingMode.ATTACHING;
+  }
+
+  public boolean rescoring() {
+    return mode == BlockingMode.RESCORING;
+  }
+
+  public Model model() {
+    return models.load(modelAddress);
+  }
+
+  public InferenceTables tables() {
+    return InferenceTables.of(generation);
+  }
+
+  /** Randomness that is the same whenever, and wherever, this round meets the key. */
+  public long seed(long key) {
+    return Hashes.of(Hashes.of(settings.seed(), key), Hashes.of(epoch, round));
+  }
+
+  public StoredEntity entity(long id, byte[] row, Model model) {
+    return new StoredEntity(id, row, model, epoch);
+  }
+
+  /** The entity at its home, or null. */
+  public StoredEntity load(long id, RowReader home, Model model) {
+    byte[] row = home.get(tables().entities(), id);
+    return row == null ? null : entity(id, row, model);
+  }
+}

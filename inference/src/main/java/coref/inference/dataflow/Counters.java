@@ -1,0 +1,43 @@
+package coref.inference.dataflow;
+
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** All that a stage tells the distributor: sums by name, and a few small notes. */
+public final class Counters implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  private final TreeMap<String, Long> sums = new TreeMap<>();
+  private final ArrayList<byte[]> notes = new ArrayList<>();
+
+  public void add(String name, long amount) {
+    sums.merge(name, amount, Long::sum);
+  }
+
+  /** Adds another shard's tally. Shards are added in their order, and each exactly once. */
+  public void add(Counters other) {
+    other.sums.forEach(this::add);
+    notes.addAll(other.notes);
+  }
+
+  /** Leaves a note, whose size may not grow with the corpus or the day. */
+  public void note(byte[] note) {
+    notes.add(note);
+  }
+
+  public long get(String name) {
+    return sums.getOrDefault(name, 0L);
+  }
+
+  public Map<String, Long> sums() {
+    return Collections.unmodifiableMap(sums);
+  }
+
+  public List<byte[]> notes() {
+    return Collections.unmodifiableList(notes);
+  }
+}

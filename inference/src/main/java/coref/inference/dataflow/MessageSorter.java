@@ -1,0 +1,95 @@
+package coref.inference.dataflow;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** Where each message lies, to be put in the order of keys. Equal keys go by their places. */
+final class MessageSorter {
+  /** Few enough buckets that their ends stay in the processor's cache. */
+  private static final int BUCKET_BITS = 11;
+
+  private static final int FEW = 24;
+
+  private long[] keys = new long[16];
+  private long[] places = new long[16];
+  private int size;
+
+  /** Places have to be added in ascending order. */
+  void add(long key, long place) {
+    if (size == keys.length) {
+      keys = LongArrays.grow(keys, size + 1);
+      places = LongArrays.grow(places, size + 1);
+    }
+    keys[size] = key;
+    places[size++] = place;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long key(int index) {
+    return keys[index];
+  }
+
+  long place(int index) {
+    return places[index];
+  }
+
+  void sort() {
+    sort(0, size, new long[size], new long[size]);
+  }
+
+  /** Keys are hashes, so dealing them by their first bits that differ sorts them in two passes. */
+  private void sort(int from, int to, long[] spareKeys, long[] sparePlaces) {
+    if (to - from <= FEW) {
+      insertionSort(from, to);
+      return;
+    }
+    long least = Long.MAX_VALUE;
+    long most = 0;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, keys[i]);
+      most = Math.max(most, keys[i]);
+    }
+    if (least == most) {
+      return;
+    }
+    int shift = Math.max(0, bits(most - least) - Math.min(BUCKET_BITS, bits(to - from)));
+    int[] next = new int[(int) ((most - least) >>> shift) + 2];
+    next[0] = from;
+    for (int i = from; i < to; i++) {
+      next[(int) ((keys[i] - least) >>> shift) + 1]++;
+    }
+    for (int bucket = 1; bucket < next.length; bucket++) {
+      next[bucket] += next[bucket - 1];
+    }
+    for (int i = from; i < to; i++) {
+      int at = next[(int) ((keys[i] - least) >>> shift)]++;
+      spareKeys[at] = keys[i];
+      sparePlaces[at] = places[i];
+    }
+    System.arraycopy(spareKeys, from, keys, from, to - from);
+    System.arraycopy(sparePlaces, from, places, from, to - from);
+    for (int bucket = 0, start = from; bucket < next.length - 1; start = next[bucket++]) {
+      sort(start, next[bucket], spareKeys, sparePlaces);
+    }
+  }
+
+  private void insertionSort(int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long key = keys[i];
+      long place = places[i];
+      int at = i;
+      for (; at > from && keys[at - 1] > key; at--) {
+        keys[at] = keys[at - 1];
+        places[at] = places[at - 1];
+      }
+      keys[at] = key;
+      places[at] = place;
+    }
+  }
+
+  private static int bits(long number) {
+    return Long.SIZE - Long.numberOfLeadingZeros(number);
+  }
+}

@@ -1,0 +1,132 @@
+package coref.inference.dataflow;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Where each row of a table lies, by key. Stages read and write by ascending key, so in sorted
+ * arrays the next key is a few steps from the last, where a hash table would miss the cache. New
+ * keys that come out of order wait in a small one.
+ */
+final class SortedRowIndex {
+  static final long NONE = -1;
+
+  private long[] keys = new long[8];
+  private long[] places = new long[8];
+  private int size;
+  private final Long2LongOpenHashMap strays = new Long2LongOpenHashMap(0);
+
+  /** Where the last search ended. Only a hint. */
+  private int cursor;
+
+  /** Takes a key and its place, and says whether to go on. */
+  interface Visitor {
+    boolean visit(long key, long place);
+  }
+
+  SortedRowIndex() {
+    strays.defaultReturnValue(NONE);
+  }
+
+  /** How many keys, with some that have no place any more. */
+  int size() {
+    return size + strays.size();
+  }
+
+  long get(long key) {
+    int at = ceiling(key);
+    return at < size && keys[at] == key ? places[at] : strays.isEmpty() ? NONE : strays.get(key);
+  }
+
+  /** Returns the former place. Either may be {@link #NONE}. */
+  long put(long key, long place) {
+    int at = ceiling(key);
+    if (at == size) {
+      reserve(1);
+      keys[size] = key;
+      places[size++] = NONE;
+    } else if (keys[at] != key) {
+      long former = strays.put(key, place);
+      if (strays.size() > 256 + size / 2) {
+        takeInStrays();
+      }
+      return former;
+    }
+    long former = places[at];
+    places[at] = place;
+    return former;
+  }
+
+  void scan(long first, long last, Visitor visitor) {
+    takeInStrays();
+    for (int at = ceiling(first); at < size && keys[at] <= last; at++) {
+      if (places[at] != NONE && !visitor.visit(keys[at], places[at])) {
+        return;
+      }
+    }
+  }
+
+  void replaceAll(LongUnaryOperator newPlace) {
+    takeInStrays();
+    for (int at = 0; at < size; at++) {
+      places[at] = places[at] == NONE ? NONE : newPlace.applyAsLong(places[at]);
+    }
+  }
+
+  /** The position of the first key that is not below this one. */
+  private int ceiling(long key) {
+    if (size == 0 || key > keys[size - 1]) {
+      return size;
+    }
+    int low = cursor;
+    int high = low;
+    for (int step = 1; low > 0 && keys[low - 1] >= key; step *= 8) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 1; keys[high] < key; step *= 4) {
+      low = high + 1;
+      high = Math.min(size - 1, high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (keys[middle] < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    cursor = low;
+    return low;
+  }
+
+  /** Merges from the highest down. Every stray is below the last of the sorted keys. */
+  private void takeInStrays() {
+    if (strays.isEmpty()) {
+      return;
+    }
+    long[] more = strays.keySet().toLongArray();
+    LongArrays.radixSort(more);
+    reserve(more.length);
+    for (int next = more.length - 1, from = size - 1; next >= 0; next--) {
+      for (; from >= 0 && keys[from] > more[next]; from--) {
+        keys[from + next + 1] = keys[from];
+        places[from + next + 1] = places[from];
+      }
+      keys[from + next + 1] = more[next];
+      places[from + next + 1] = strays.get(more[next]);
+    }
+    size += more.length;
+    strays.clear();
+    strays.trim();
+  }
+
+  private void reserve(int more) {
+    if (size + more > keys.length) {
+      keys = Arrays.copyOf(keys, size + Math.max(more, size / 2));
+      places = Arrays.copyOf(places, keys.length);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package coref.inference.entities;
+
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Which entity inherits which id, after merges and splits.
+ *
+ * <p>An id goes with the largest part of its entity. Where two ids would go to the same entity, the
+ * one that brings more stays and the other is retired. Users know only what a snapshot has shown,
+ * so published ids count before fresh ones, and an id's parts are the mentions that the last
+ * snapshot had under it, wherever earlier rounds have {@linkplain MovedMentions transferred} them.
+ * An id that such a round has retired still goes with its largest part, and is revived where no
+ * stronger one wants that entity. So mentions that end an epoch as they began it have their old id.
+ */
+public final class IdInheritance {
+  private static final Comparator<IdClaim> STRONGEST_FIRST =
+      Comparator.<IdClaim, Boolean>comparing(IdClaim::isPublished)
+          .thenComparingLong(claim -> claim.published)
+          .thenComparingLong(claim -> claim.size)
+          .reversed();
+
+  /** For each id that can be given out here, its claim on the heir with its largest part. */
+  private final Long2ObjectMap<IdClaim> largest = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** For each heir, where its published mentions were. Those that stay are listed too. */
+  private final List<List<MovedMentions>> origins = new ArrayList<>();
+
+  private final IdClaim[] winners;
+  private final List<RetiredId> retired = new ArrayList<>();
+
+  /** An id that no entity inherits, and the id of the entity that holds most of its mentions. */
+  public record RetiredId(StoredEntity entity, long successor) {}
+
+  /** How much of an id's entity went to one heir. */
+  private static final class IdClaim {
+    final long id;
+
+    /** Null if an earlier round has retired the id. */
+    final StoredEntity entity;
+
+    int heir = -1;
+    long published;
+    long size;
+
+    IdClaim(long id, StoredEntity entity) {
+      this.id = id;
+      this.entity = entity;
+    }
+
+    boolean isPublished() {
+      return entity == null || entity.published();
+    }
+  }
+
+  public IdInheritance(List<StoredEntity> before, List<UnpackedEntity> after) {
+    winners = new IdClaim[after.size()];
+    if (before.isEmpty()) {
+      return;
+    }
+    List<MovedMentions> earlier = new ArrayList<>(0);
+    for (StoredEntity entity : before) {
+      largest.put(entity.id(), new IdClaim(entity.id(), entity));
+      earlier.addAll(entity.transfers());
+    }
+    for (MovedMentions transfer : earlier) {
+      if (transfer.holdsId()) {
+        largest.put(transfer.from(), new IdClaim(transfer.from(), null));
+      }
+    }
+    Long2ObjectMap<List<MovedMentions>> byPlace = byHandleOrPage(earlier, after);
+    for (int heir = 0; heir < after.size(); heir++) {
+      List<MoveUnit> parts = after.get(heir).parts();
+      origins.add(originsOf(parts, byPlace));
+      for (IdClaim claim : claimsOn(heir, parts)) {
+        if (STRONGEST_FIRST.compare(claim, largest.get(claim.id)) < 0) {
+          largest.put(claim.id, claim);
+        }
+      }
+    }
+    List<IdClaim> claims = new ArrayList<>(largest.values());
+    claims.sort(STRONGEST_FIRST);
+    for (IdClaim claim : claims) {
+      if (claim.heir >= 0 && winners[claim.heir] == null) {
+        winners[claim.heir] = claim;
+      } else if (claim.entity != null) {
+        retired.add(
+            new RetiredId(claim.entity, claim.heir < 0 ? EntityIds.NONE : winners[claim.heir].id));
+      }
+    }
+  }
+
+  /** A decision may have taken a mention off the page on which an earlier round sealed it. */
+  private static Long2ObjectMap<List<MovedMentions>> byHandleOrPage(
+      List<MovedMentions> transfers, List<UnpackedEntity> after) {
+    Long2ObjectMap<List<MovedMentions>> byPlace = new Long2ObjectOpenHashMap<>(transfers.size());
+    if (transfers.isEmpty()) {
+      return byPlace;
+    }
+    LongSet single = new LongOpenHashSet();
+    after.forEach(heir -> heir.parts().forEach(part -> single.add(part.handle())));
+    single.remove(EntityIds.NONE);
+    for (MovedMentions transfer : transfers) {
+      long place = single.contains(transfer.handle()) ? transfer.handle() : transfer.page();
+      byPlace.computeIfAbsent(place, (long absent) -> new ArrayList<>(1)).add(transfer);
+    }
+    return byPlace;
+  }
+
+  private List<MovedMentions> originsOf(
+      List<MoveUnit> parts, Long2ObjectMap<List<MovedMentions>> byPlace) {
+    List<MovedMentions> found = new ArrayList<>(parts.size());
+    for (MoveUnit part : parts) {
+      int first = found.size();
+      if (!part.isSealed()) {
+        for (MovedMentions moved : byPlace.getOrDefault(part.handle(), List.of())) {
+          found.add(new MovedMentions(moved.from(), part.handle(), EntityIds.NONE, 1, false));
+        }
+      }
+      for (MemberPage page : part.pages()) {
+        for (MovedMentions moved : byPlace.getOrDefault(page.id(), List.of())) {
+          found.add(
+              new MovedMentions(moved.from(), moved.handle(), page.id(), moved.mentions(), false));
+        }
+      }
+      long unmoved = part.size() - part.fresh();
+      for (int i = first; i < found.size(); i++) {
+        unmoved -= found.get(i).mentions();
+      }
+      if (unmoved > 0 && part.entity() != EntityIds.NONE) {
+        long page = part.isSealed() ? part.pages().get(0).id() : EntityIds.NONE;
+        found.add(new MovedMentions(part.entity(), part.handle(), page, unmoved, false));
+      }
+    }
+    return found;
+  }
+
+  private Iterable<IdClaim> claimsOn(int heir, List<MoveUnit> parts) {
+    Long2ObjectMap<IdClaim> claims = new Long2ObjectOpenHashMap<>(2);
+    for (MoveUnit part : parts) {
+      // A new mention has no id to claim, nor has one whose entity is recorded separately.
+      if (largest.containsKey(part.entity())) {
+        claimOf(part.entity(), heir, claims).size += part.size();
+      }
+    }
+    for (MovedMentions origin : origins.get(heir)) {
+      if (largest.containsKey(origin.from())) {
+        claimOf(origin.from(), heir, claims).published += origin.mentions();
+      }
+    }
+    return claims.values();
+  }
+
+  private IdClaim claimOf(long id, int heir, Long2ObjectMap<IdClaim> claims) {
+    IdClaim claim =
+        claims.computeIfAbsent(id, (long absent) -> new IdClaim(id, largest.get(id).entity));
+    claim.heir = heir;
+    return claim;
+  }
+
+  /** The entity whose id this one inherits, or null if it needs a {@link #revived} or new id. */
+  public StoredEntity forebear(int heir) {
+    return winners[heir] == null ? null : winners[heir].entity;
+  }
+
+  /** The retired id that this entity gets back, or {@link EntityIds#NONE}. */
+  public long revived(int heir) {
+    return winners[heir] == null || winners[heir].entity != null
+        ? EntityIds.NONE
+        : winners[heir].id;
+  }
+
+  /** What the entity's row has to list. The caller may change the list. */
+  public List<MovedMentions> transfers(int heir) {
+    List<MovedMentions> transfers = new ArrayList<>(0);
+    if (origins.isEmpty()) {
+      return transfers;
+    }
+    LongSet held = new LongOpenHashSet(0);
+    for (MovedMentions origin : origins.get(heir)) {
+      long from = origin.from();
+      if (winners[heir] == null || from != winners[heir].id) {
+        IdClaim claim = largest.get(from);
+        boolean holdsId =
+            claim != null && claim.heir == heir && claim.isPublished() && held.add(from);
+        transfers.add(
+            new MovedMentions(from, origin.handle(), origin.page(), origin.mentions(), holdsId));
+      }
+    }
+    return transfers;
+  }
+
+  /** Whether the entity's row names other retired ids than its forebear's does. */
+  public boolean holdsOtherIds(int heir) {
+    return !heldIn(transfers(heir)).equals(heldIn(forebear(heir).transfers()));
+  }
+
+  private static LongSet heldIn(List<MovedMentions> transfers) {
+    LongSet ids = new LongOpenHashSet(0);
+    for (MovedMentions transfer : transfers) {
+      if (transfer.holdsId()) {
+        ids.add(transfer.from());
+      }
+    }
+    return ids;
+  }
+
+  public List<RetiredId> retired() {
+    return retired;
+  }
+}

@@ -1,0 +1,137 @@
+package coref.inference.moves;
+
+import coref.inference.moves.OwnedEntities.OwnedEntity;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Informed proposals: the entities that some parts might join. A few parts are drawn from each of
+ * their blocks, and each votes for its entity, the more the smaller the block.
+ *
+ * <p>The draws do not depend on the partition, and the parts that would move cast no vote. So a
+ * move and its reverse see the same candidates. A block of any size costs the same.
+ */
+public final class CandidateSampler {
+  private static final int WHOLE_BLOCK = 6;
+  private static final int DRAWS = 3;
+  private static final int KEPT = 6;
+  private static final int MOST_BLOCKS = 32;
+
+  private final OwnedEntities entities;
+  private final LocalBlockingIndex index;
+  private final SplittableRandom random;
+  private final boolean informed;
+  private final List<OwnedEntity> found = new ArrayList<>();
+  private final int[] excluded;
+  private int draw;
+  private int ballot;
+
+  public CandidateSampler(
+      OwnedEntities entities, LocalBlockingIndex index, SplittableRandom random, boolean informed) {
+    this.entities = entities;
+    this.index = index;
+    this.random = random;
+    this.informed = informed;
+    this.excluded = new int[entities.parts()];
+  }
+
+  /** Where the moving parts could go, by the blocks of {@code part}. Valid until the next call. */
+  List<OwnedEntity> of(int part, IntList moving) {
+    begin();
+    for (int i = 0; i < moving.size(); i++) {
+      excluded[moving.getInt(i)] = draw;
+    }
+    poll(part);
+    return best();
+  }
+
+  /** The entities of the parts that come just before this one in its blocks. */
+  public List<OwnedEntity> before(int part) {
+    begin();
+    int[] blocks = index.blocksOf(part);
+    for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
+      int[] members = index.members(blocks[i]);
+      int place = Arrays.binarySearch(members, part);
+      ballot++;
+      for (int j = 1; j <= Math.min(place, DRAWS); j++) {
+        vote(members[place - j], weight(members));
+      }
+    }
+    return best();
+  }
+
+  /** The other entities that this one could merge with, by the blocks of a few of its parts. */
+  List<OwnedEntity> of(OwnedEntity entity) {
+    begin();
+    int size = entity.parts.size();
+    int polled = Math.min(size, KEPT + size / 16);
+    for (int i = 0; i < polled; i++) {
+      poll(entity.parts.getInt(polled == size ? i : random.nextInt(size)));
+    }
+    found.remove(entity);
+    return best();
+  }
+
+  /** A part that shares a key with this one, or the part itself. */
+  int neighbour(int part) {
+    int[] blocks = index.blocksOf(part);
+    if (blocks.length == 0) {
+      return part;
+    }
+    int[] members = index.members(blocks[random.nextInt(blocks.length)]);
+    return members[random.nextInt(members.length)];
+  }
+
+  private void begin() {
+    found.clear();
+    draw++;
+  }
+
+  private void poll(int part) {
+    if (!informed) {
+      ballot++;
+      vote(random.nextInt(entities.parts()), 1);
+      return;
+    }
+    int[] blocks = index.blocksOf(part);
+    for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
+      int block = blocks[blocks.length <= MOST_BLOCKS ? i : random.nextInt(blocks.length)];
+      int[] members = index.members(block);
+      float weight = weight(members);
+      ballot++;
+      boolean all = members.length <= WHOLE_BLOCK;
+      for (int j = 0; j < (all ? members.length : DRAWS); j++) {
+        vote(members[all ? j : random.nextInt(members.length)], weight);
+      }
+    }
+  }
+
+  private static float weight(int[] members) {
+    return 1f / Integer.SIZE * Integer.numberOfLeadingZeros(members.length);
+  }
+
+  private void vote(int part, float weight) {
+    OwnedEntity entity = entities.entityOf(part);
+    if (excluded[part] == draw || entity.votedIn == ballot) {
+      return;
+    }
+    if (entity.drawn != draw) {
+      entity.drawn = draw;
+      entity.votes = 0;
+      found.add(entity);
+    }
+    entity.votedIn = ballot;
+    entity.votes += weight;
+  }
+
+  private List<OwnedEntity> best() {
+    if (found.size() > KEPT) {
+      found.sort((a, b) -> Float.compare(b.votes, a.votes));
+      found.subList(KEPT, found.size()).clear();
+    }
+    return found;
+  }
+}

@@ -1,0 +1,160 @@
+package coref.inference.moves;
+
+import coref.inference.moves.OwnedEntities.OwnedEntity;
+import coref.model.Summary;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Merges two entities, or splits one.
+ *
+ * <p>A split grows two sides from two anchors, dealing each other part to the side that it suits
+ * (Dahl's sequential allocation, 2003). A merge is its reverse, so its proposal ratio is the chance
+ * that this dealing would have made the two entities.
+ */
+public record SplitMergeMoves(
+    OwnedEntities entities,
+    CandidateSampler destinations,
+    SplittableRandom random,
+    WorkCounter effort) {
+
+  /** A dealing costs the entity's size, and while annealing any of its parts may ask for one. */
+  private static final int LARGEST_RANDOM = 12;
+
+  /** Larger entities come apart by their sub-entities only. */
+  private static final int LARGEST_SPLIT = 4096;
+
+  private static final int RIVALS_DRAWN = 8;
+
+  /** Two parts that lose less than this by being together are no reason to try a split. */
+  private static final long RIVALRY = 2L * FixedPoint.NAT;
+
+  /** Takes the part and a neighbour: merges their entities, or splits the one that they share. */
+  public boolean proposeAtRandom(int part, double temperature, Move move) {
+    int other = destinations.neighbour(part);
+    OwnedEntity ours = entities.entityOf(part);
+    OwnedEntity theirs = entities.entityOf(other);
+    if (other == part
+        || ours.summary.size() + (ours == theirs ? 0 : theirs.summary.size()) > LARGEST_RANDOM) {
+      return false;
+    }
+    if (ours == theirs) {
+      split(part, other, temperature, move);
+    } else {
+      merge(ours, theirs, move);
+      IntList union = new IntArrayList(ours.parts);
+      union.addAll(theirs.parts);
+      move.logProposalRatio = deal(union, part, other, temperature, theirs).logChance;
+    }
+    return true;
+  }
+
+  /** Proposes the best merge of the entity with one of its candidates. */
+  public boolean proposeBestMerge(OwnedEntity entity, Move move) {
+    if (entities.count() == 1) {
+      return false;
+    }
+    OwnedEntity best = null;
+    long most = 0;
+    for (OwnedEntity other : destinations.of(entity)) {
+      effort.score(Math.min(entity.summary.size(), other.summary.size()));
+      long gain = entity.summary.gainAbove(other.summary, most);
+      if (gain > most) {
+        most = gain;
+        best = other;
+      }
+    }
+    if (best != null) {
+      merge(entity, best, most, move);
+    }
+    return best != null;
+  }
+
+  public void merge(OwnedEntity one, OwnedEntity other, Move move) {
+    merge(one, other, gain(one, other), move);
+  }
+
+  private static void merge(OwnedEntity one, OwnedEntity other, long gain, Move move) {
+    boolean smaller = one.summary.size() <= other.summary.size();
+    move.set(Move.Kind.MERGE, (smaller ? one : other).parts, smaller ? other : one, gain, 0);
+  }
+
+  private long gain(OwnedEntity one, OwnedEntity other) {
+    effort.score(Math.min(one.summary.size(), other.summary.size()));
+    return one.summary.gain(other.summary);
+  }
+
+  /** Proposes to split the part's entity between the part and the member least like it. */
+  public boolean proposeSplit(int part, Move move) {
+    OwnedEntity entity = entities.entityOf(part);
+    int size = entity.parts.size();
+    if (size < 3 || entity.summary.size() > LARGEST_SPLIT) {
+      return false;
+    }
+    int rival = -1;
+    long worst = -RIVALRY;
+    for (int i = 0; i < Math.min(size, RIVALS_DRAWN); i++) {
+      int other = entity.parts.getInt(size <= RIVALS_DRAWN ? i : random.nextInt(size));
+      long gain = other == part ? 0 : entities.summaryOf(part).gain(entities.summaryOf(other));
+      effort.spend(1);
+      if (gain < worst) {
+        worst = gain;
+        rival = other;
+      }
+    }
+    if (rival >= 0) {
+      split(part, rival, 0, move);
+    }
+    return rival >= 0;
+  }
+
+  private void split(int part, int other, double temperature, Move move) {
+    OwnedEntity entity = entities.entityOf(part);
+    Allocation dealing = deal(new IntArrayList(entity.parts), part, other, temperature, null);
+    effort.score(0);
+    long delta = dealing.score - entity.summary.score();
+    move.set(Move.Kind.SPLIT, dealing.second, null, delta, -dealing.logChance);
+  }
+
+  /** The parts that went with the second anchor, both sides' scores, and the chance of all that. */
+  private record Allocation(IntList second, long score, double logChance) {}
+
+  /** Deals freely, or if {@code forced} is an entity, so that its parts make the second side. */
+  private Allocation deal(
+      IntList parts, int first, int second, double temperature, OwnedEntity forced) {
+    parts.sort(null);
+    List<Summary> sides = List.of(entities.copyOf(first), entities.copyOf(second));
+    IntList withSecond = IntArrayList.of(second);
+    double logChance = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      int part = parts.getInt(i);
+      if (part == first || part == second) {
+        continue;
+      }
+      Summary summary = entities.summaryOf(part);
+      effort.spend(2 * summary.size());
+      long pull = sides.get(1).gain(summary) - sides.get(0).gain(summary);
+      boolean goes = pull > 0;
+      if (temperature > 0) {
+        double logOdds = MetropolisHastings.logOdds(pull, temperature);
+        goes =
+            forced == null
+                ? random.nextDouble() < StrictMath.exp(logSigmoid(logOdds))
+                : entities.entityOf(part) == forced;
+        logChance += logSigmoid(goes ? logOdds : -logOdds);
+      }
+      sides.get(goes ? 1 : 0).add(summary);
+      if (goes) {
+        withSecond.add(part);
+      }
+    }
+    return new Allocation(withSecond, sides.get(0).score() + sides.get(1).score(), logChance);
+  }
+
+  private static double logSigmoid(double x) {
+    return Math.min(x, 0) - StrictMath.log1p(StrictMath.exp(-Math.abs(x)));
+  }
+}

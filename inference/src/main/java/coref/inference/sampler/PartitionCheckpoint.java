@@ -1,0 +1,76 @@
+package coref.inference.sampler;
+
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.OwnedEntities.OwnedEntity;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A partition to go back to, wherever a search has not improved on it.
+ *
+ * <p>Entities of the old and the new partition that share parts form components. The score is a sum
+ * over entities, so each component can be kept or undone by itself, and one's gain never hides
+ * another's loss. This is the partition crossover of Whitley, Hains and Howe (GECCO 2009).
+ */
+final class PartitionCheckpoint {
+  private final OwnedEntities entities;
+  private final List<int[]> partition;
+  private final long[] scores;
+
+  /** A union-find forest over the parts. */
+  private final int[] parent;
+
+  PartitionCheckpoint(OwnedEntities entities) {
+    this.entities = entities;
+    partition = entities.partition();
+    scores = partition.stream().mapToLong(this::scoreOf).toArray();
+    parent = new int[entities.parts()];
+  }
+
+  /** Restores each component that has not gained, and returns by how much that raised the score. */
+  long undoLosses() {
+    List<int[]> now = entities.partition();
+    Arrays.setAll(parent, part -> part);
+    partition.forEach(this::connect);
+    now.forEach(this::connect);
+    long[] gains = new long[parent.length];
+    now.forEach(members -> gains[root(members[0])] += scoreOf(members));
+    for (int i = 0; i < scores.length; i++) {
+      gains[root(partition.get(i)[0])] -= scores[i];
+    }
+    for (int[] members : partition) {
+      if (gains[root(members[0])] <= 0 && !isEntity(members)) {
+        OwnedEntity restored = null;
+        for (int part : members) {
+          restored = entities.move(IntList.of(part), restored);
+        }
+      }
+    }
+    return -Arrays.stream(gains).filter(gain -> gain < 0).sum();
+  }
+
+  private long scoreOf(int[] members) {
+    return entities.entityOf(members[0]).summary.score();
+  }
+
+  private boolean isEntity(int[] members) {
+    OwnedEntity entity = entities.entityOf(members[0]);
+    return entity.parts.size() == members.length
+        && Arrays.stream(members).allMatch(part -> entities.entityOf(part) == entity);
+  }
+
+  private void connect(int[] members) {
+    for (int part : members) {
+      parent[root(part)] = root(members[0]);
+    }
+  }
+
+  private int root(int part) {
+    while (parent[part] != part) {
+      parent[part] = parent[parent[part]];
+      part = parent[part];
+    }
+    return part;
+  }
+}

@@ -1,0 +1,53 @@
+package coref.inference.schema;
+
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Table.Kind;
+
+/**
+ * The tables of inference. Those that depend on the model come in two generations, so that a refit
+ * can fill one while epochs go on in the other.
+ *
+ * @param assignments handle to {@link Assignment}
+ * @param entities entity id to the entity's members and summaries
+ * @param pages page id to the handles of up to a few thousand members of a large entity
+ * @param keys the key index: key to the entities that hold it
+ */
+public record InferenceTables(Table assignments, Table entities, Table pages, Table keys) {
+  /** Handle to the mention that is resolved under its id. */
+  public static final Table MENTIONS = new Table(0, "mentions", Kind.TEXT);
+
+  /** The winning body of each revision that a higher one replaced. */
+  public static final Table SUPERSEDED = new Table(1, "superseded", Kind.TEXT);
+
+  /** Each body that lost to another with the same id and revision. */
+  public static final Table CONFLICTS = new Table(2, "conflicts", Kind.TEXT);
+
+  /** Retired entity id to its successor, which may be retired in turn. */
+  public static final Table REDIRECTS = new Table(3, "redirects", Kind.PACKED);
+
+  /**
+   * Handle to {@link MentionChange}, for each mention that this epoch added, revised or reassigned.
+   */
+  public static final Table CHANGES = new Table(4, "changes", Kind.SCRATCH);
+
+  /**
+   * Entity id to the keys by which it has candidates that no round has scored yet. An empty row has
+   * it sampled again, and stands for all of its keys.
+   */
+  public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
+
+  /** Handle to the summary of each new mention, while its candidates are being scored. */
+  public static final Table ARRIVALS = new Table(6, "arrivals", Kind.SCRATCH);
+
+  /** Handle to {@link QuarantineEntry}, for each mention that is resolved as a placeholder. */
+  public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);
+
+  public static InferenceTables of(int generation) {
+    int first = 16 + 4 * generation;
+    return new InferenceTables(
+        new Table(first, "assignments", Kind.PACKED),
+        new Table(first + 1, "entities", Kind.PACKED),
+        new Table(first + 2, "pages", Kind.PACKED),
+        new Table(first + 3, "keys", Kind.PACKED));
+  }
+}

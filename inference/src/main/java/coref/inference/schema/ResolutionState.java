@@ -1,0 +1,189 @@
+package coref.inference.schema;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What the distributor knows of a resolved corpus, beside the shards' rows. A snapshot records it.
+ *
+ * @param epoch how many epochs made it
+ * @param model the model that {@code score} is under, or null while there are no mentions
+ * @param generation which of the two sets of tables is in use: a refit builds the other
+ * @param restless how many entities the search has still to look at
+ * @param refit the refit under way, or null
+ * @param mentionsWhenSettled how many mentions the last settled resolution had
+ * @param companies how many of the mentions are of companies
+ * @param decisions how many of the analysts' decisions stand
+ * @param contradicted how many of those are contradicted
+ * @param quarantine the mentions that made epochs fail
+ */
+public record ResolutionState(
+    long epoch,
+    long mentions,
+    long entities,
+    long score,
+    long conflicts,
+    ModelRef model,
+    int generation,
+    long restless,
+    RefitProgress refit,
+    long mentionsWhenSettled,
+    long companies,
+    long decisions,
+    long contradicted,
+    QuarantineCounts quarantine)
+    implements Serializable {
+
+  public static final ResolutionState EMPTY =
+      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY);
+
+  /** A manifest of an older version has no quarantine. */
+  public ResolutionState {
+    quarantine = quarantine == null ? QuarantineCounts.EMPTY : quarantine;
+  }
+
+  /**
+   * The counts of {@link InferenceTables#QUARANTINE}.
+   *
+   * @param pending how many of its mentions are to be tried again by the next epochs
+   * @param retryRequests how many requests to try them all again have been taken up
+   */
+  public record QuarantineCounts(long mentions, long pending, long retryRequests)
+      implements Serializable {
+    public static final QuarantineCounts EMPTY = new QuarantineCounts(0, 0, 0);
+  }
+
+  /** The same after so many requests for a retry. A new one makes all of the quarantine pending. */
+  public ResolutionState afterRetryRequests(long requests) {
+    if (requests <= quarantine.retryRequests) {
+      return this;
+    }
+    return with(new QuarantineCounts(quarantine.mentions, quarantine.mentions, requests));
+  }
+
+  /** After an epoch that did nothing but move mentions between entities. */
+  public ResolutionState afterMoves(long gain, long entitiesMade) {
+    return with(epoch + 1, entities + entitiesMade, score + gain, quarantine);
+  }
+
+  public ResolutionState with(QuarantineCounts quarantine) {
+    return with(epoch, entities, score, quarantine);
+  }
+
+  /**
+   * This result of one pass, as the start of the next pass of the same epoch. That then knows what
+   * no snapshot has shown yet, and which entity each mention had in the last.
+   */
+  public ResolutionState stillAt(ResolutionState base) {
+    return with(base.epoch, entities, score, quarantine);
+  }
+
+  private ResolutionState with(long epoch, long entities, long score, QuarantineCounts quarantine) {
+    return new ResolutionState(
+        epoch,
+        mentions,
+        entities,
+        score,
+        conflicts,
+        model,
+        generation,
+        restless,
+        refit,
+        mentionsWhenSettled,
+        companies,
+        decisions,
+        contradicted,
+        quarantine);
+  }
+
+  /**
+   * A saved model: its version, where it is kept, how many mentions it was fitted to or last tried
+   * on, and how many of those were of companies.
+   *
+   * @param madeFor the size of the corpus that its weights assume
+   * @param arrived since it was fitted or last tried: about how many mentions of each {@linkplain
+   *     coref.model.Model#kindOf kind} but the main one, as {@code NewSourceDetector} counts them
+   */
+  public record ModelRef(
+      String version,
+      String address,
+      long corpusSize,
+      long companies,
+      long madeFor,
+      Map<Integer, Long> arrived)
+      implements Serializable {
+    /** The counts are null in a snapshot of an older version. */
+    public ModelRef {
+      arrived = arrived == null ? new TreeMap<>() : new TreeMap<>(arrived);
+    }
+
+    public ModelRef(String version, String address, long corpusSize, long companies, long madeFor) {
+      this(version, address, corpusSize, companies, madeFor, Map.of());
+    }
+
+    public ModelRef withArrived(Map<Integer, Long> arrived) {
+      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived);
+    }
+  }
+
+  /**
+   * How far a refit has come.
+   *
+   * @param model the new model, while rescoring; the old one, until the review has begun
+   * @param slice the next to rescore or to review; while due, the quiet epochs so far
+   * @param score of what has been rescored
+   */
+  public record RefitProgress(RefitPhase phase, ModelRef model, Slice slice, long score)
+      implements Serializable {
+    /** A trial writes nothing. */
+    public boolean needsRoom() {
+      return phase != RefitPhase.DUE && phase != RefitPhase.TRYING;
+    }
+  }
+
+  /** The steps of a refit, in order. The old model is in use until the rescoring is complete. */
+  public enum RefitPhase {
+    /** Waiting for a lull in ingest. */
+    DUE,
+    /** Fitting a model that will be used only if it does better than the old one. */
+    TRYING,
+    /** Fitting one that will be used, or waiting for room to rescore under it. */
+    FITTING,
+    RESCORING,
+    REVIEWING
+  }
+
+  /** One of a number of equal shares of the corpus, of which an epoch takes one. */
+  public record Slice(int index, int of) implements Serializable {
+    /** Where this share of the numbers from 0 to {@code span} begins. */
+    public long first(long span) {
+      return span / of * index;
+    }
+
+    /** The last number in it. */
+    public long last(long span) {
+      return index == of - 1 ? span : span / of * (index + 1) - 1;
+    }
+
+    /** The slice after this, or null. */
+    public Slice next() {
+      return index == of - 1 ? null : new Slice(index + 1, of);
+    }
+  }
+
+  /** Whether the search had no work left. If it had, another epoch follows, mentions or not. */
+  public boolean settled() {
+    return restless == 0 && refit == null && quarantine.pending == 0;
+  }
+
+  /** The addresses of the models that have to be kept with this snapshot. */
+  public List<String> modelAddresses() {
+    return Stream.concat(
+            Stream.ofNullable(model), Stream.ofNullable(refit == null ? null : refit.model))
+        .map(ModelRef::address)
+        .toList();
+  }
+}

@@ -1,0 +1,99 @@
+package coref.inference.schema;
+
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+
+/**
+ * Reads one shard of a resolved corpus. Handles, entity ids and page ids are keys: ask the shard
+ * that holds the key.
+ *
+ * <p>A mention's handle is the hash of its id, or the next free key if another id has that hash.
+ * Mentions are never deleted, so a handle never changes.
+ */
+public record ShardLookup(RowReader rows, InferenceTables tables) {
+  public ShardLookup(RowReader rows, ResolutionState resolution) {
+    this(rows, InferenceTables.of(resolution.generation()));
+  }
+
+  /** A key on the shard that holds the mention with this id. */
+  public static long keyOf(String mentionId) {
+    return Sharding.key(Hashes.of(mentionId));
+  }
+
+  /** The handle that the id has, or would get. */
+  public long handleOf(String mentionId) {
+    for (long key = keyOf(mentionId); ; key = Sharding.beside(key, key + 1)) {
+      byte[] row = rows.get(InferenceTables.MENTIONS, key);
+      if (row == null || idOf(row).equals(mentionId)) {
+        return key;
+      }
+    }
+  }
+
+  /** The id in a row of mentions, without decoding the rest. */
+  public static String idOf(byte[] row) {
+    return new ByteReader(row).string();
+  }
+
+  /**
+   * A row of {@link InferenceTables#MENTIONS}, {@link InferenceTables#SUPERSEDED} or {@link
+   * InferenceTables#CONFLICTS}.
+   */
+  public static Mention mentionOf(byte[] row) {
+    return row == null ? null : Mention.readFrom(new ByteReader(row));
+  }
+
+  /** The mention, or null. */
+  public Mention mention(long handle) {
+    return mentionOf(rows.get(InferenceTables.MENTIONS, handle));
+  }
+
+  /** What stages may read of a stored mention: itself, or a placeholder if it is quarantined. */
+  public Mention evidence(long handle) {
+    return isQuarantined(handle) ? placeholder(handle) : mention(handle);
+  }
+
+  /** The {@linkplain Mention#placeholder placeholder} of a stored mention's type. */
+  public Mention placeholder(long handle) {
+    return Mention.placeholder(
+        Mention.typeOf(new ByteReader(rows.get(InferenceTables.MENTIONS, handle))));
+  }
+
+  public boolean isQuarantined(long handle) {
+    return rows.get(InferenceTables.QUARANTINE, handle) != null;
+  }
+
+  /** The mention's assignment, or null. */
+  public Assignment assignment(long handle) {
+    return Assignment.fromRow(rows.get(tables.assignments(), handle));
+  }
+
+  /** The entity's members, or null if it is retired or unknown. */
+  public EntityMembers members(long entity) {
+    byte[] row = rows.get(tables.entities(), entity);
+    return row == null ? null : EntityMembers.readFrom(new ByteReader(row));
+  }
+
+  /**
+   * The id that a retired one leads to, which may be retired in turn, or {@link EntityIds#NONE}.
+   */
+  public long successor(long entity) {
+    byte[] row = rows.get(InferenceTables.REDIRECTS, entity);
+    return row == null ? EntityIds.NONE : new ByteReader(row).fixed64();
+  }
+
+  /** The handles on a page. */
+  public long[] page(long page) {
+    return new ByteReader(rows.get(tables.pages(), page)).longs();
+  }
+
+  /** Makes a retired id, at its home, lead to its successor. */
+  public static void redirect(long retired, long successor, Shard home) {
+    home.put(InferenceTables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes());
+  }
+}

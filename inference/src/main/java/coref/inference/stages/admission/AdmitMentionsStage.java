@@ -1,0 +1,158 @@
+package coref.inference.stages.admission;
+
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Stores each mention once, at the shard of its id.
+ *
+ * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
+ * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
+ * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
+ */
+public record AdmitMentionsStage(int generation) implements Stage {
+  /** A body with what ranks it. */
+  private record RankedBody(String id, long revision, byte[] json, byte[] body) {
+    static final Comparator<RankedBody> WINNER_FIRST =
+        Comparator.comparing(RankedBody::id)
+            .thenComparing(Comparator.comparingLong(RankedBody::revision).reversed())
+            .thenComparing(RankedBody::json, Arrays::compareUnsigned);
+
+    static RankedBody of(byte[] body) {
+      Mention mention = ShardLookup.mentionOf(body);
+      return new RankedBody(mention.id(), mention.revision(), MentionJson.toBytes(mention), body);
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+    mail.byKey(
+        MessageChannels.MENTIONS,
+        ByteReader::bytes,
+        (key, group) -> admitAll(key, group, shard, lookup, tally));
+  }
+
+  /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
+  public static void admitAll(
+      long key, List<byte[]> bodies, Shard shard, ShardLookup lookup, Counters tally) {
+    if (bodies.size() == 1
+        || bodies.stream().allMatch(body -> Arrays.equals(body, bodies.get(0)))) {
+      admit(key, bodies.get(0), shard, lookup, tally);
+      return;
+    }
+    long handle = key;
+    RankedBody better = null;
+    for (RankedBody sent :
+        bodies.stream().map(RankedBody::of).sorted(RankedBody.WINNER_FIRST).toList()) {
+      if (better == null || !sent.id.equals(better.id)) {
+        handle = admit(key, sent.body, shard, lookup, tally);
+      } else if (sent.revision != better.revision) {
+        keepSuperseded(handle, sent.body, shard, tally);
+      } else if (!Arrays.equals(sent.body, better.body)) {
+        keepConflict(handle, sent.body, shard, tally);
+      }
+      better = sent;
+    }
+  }
+
+  /** Returns the handle. */
+  private static long admit(
+      long key, byte[] body, Shard shard, ShardLookup lookup, Counters tally) {
+    long handle = key;
+    byte[] stored = shard.get(InferenceTables.MENTIONS, key);
+    if (stored != null && !ShardLookup.idOf(stored).equals(ShardLookup.idOf(body))) {
+      handle = lookup.handleOf(ShardLookup.idOf(body));
+      stored = shard.get(InferenceTables.MENTIONS, handle);
+    }
+    if (stored == null) {
+      shard.put(InferenceTables.MENTIONS, handle, body);
+      shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
+      tally.add(CounterNames.ADDED, 1);
+      tally.add(CounterNames.COMPANIES, companies(body));
+    } else if (!Arrays.equals(stored, body)) {
+      Mention held = ShardLookup.mentionOf(stored);
+      Mention sent = ShardLookup.mentionOf(body);
+      boolean replaces = wins(body, stored);
+      if (replaces) {
+        shard.put(InferenceTables.MENTIONS, handle, body);
+        tally.add(CounterNames.COMPANIES, companies(body) - companies(stored));
+        if (shard.get(InferenceTables.CHANGES, handle) == null) {
+          shard.put(
+              InferenceTables.CHANGES,
+              handle,
+              new MentionChange(lookup.assignment(handle), held).toRow());
+          tally.add(CounterNames.REVISED, 1);
+        }
+      }
+      if (sent.revision() == held.revision()) {
+        keepConflict(handle, replaces ? stored : body, shard, tally);
+      } else {
+        keepSuperseded(handle, replaces ? stored : body, shard, tally);
+      }
+    }
+    return handle;
+  }
+
+  private static int companies(byte[] body) {
+    return Mention.typeOf(new ByteReader(body)) == Mention.Type.COMPANY ? 1 : 0;
+  }
+
+  private static boolean wins(byte[] one, byte[] other) {
+    return RankedBody.WINNER_FIRST.compare(RankedBody.of(one), RankedBody.of(other)) < 0;
+  }
+
+  public static void keepSuperseded(long handle, byte[] body, Shard shard, Counters tally) {
+    Mention mention = ShardLookup.mentionOf(body);
+    long key =
+        find(
+            shard,
+            InferenceTables.SUPERSEDED,
+            Sharding.beside(handle, Hashes.of(handle, mention.revision())),
+            row ->
+                ShardLookup.idOf(row).equals(mention.id())
+                    && ShardLookup.mentionOf(row).revision() == mention.revision());
+    byte[] rival = shard.get(InferenceTables.SUPERSEDED, key);
+    boolean replaces = rival == null || wins(body, rival);
+    if (replaces) {
+      shard.put(InferenceTables.SUPERSEDED, key, body);
+    }
+    if (rival != null && !Arrays.equals(rival, body)) {
+      keepConflict(handle, replaces ? rival : body, shard, tally);
+    }
+  }
+
+  public static void keepConflict(long handle, byte[] body, Shard shard, Counters tally) {
+    long first = Sharding.beside(handle, Hashes.of(body));
+    long key = find(shard, InferenceTables.CONFLICTS, first, row -> Arrays.equals(row, body));
+    if (shard.get(InferenceTables.CONFLICTS, key) == null) {
+      shard.put(InferenceTables.CONFLICTS, key, body);
+      tally.add(CounterNames.CONFLICTS, 1);
+    }
+  }
+
+  /** The first key from this one on whose row is the one sought, or is free. */
+  private static long find(Shard shard, Table table, long key, Predicate<byte[]> sought) {
+    for (byte[] row; (row = shard.get(table, key)) != null && !sought.test(row); ) {
+      key = Sharding.beside(key, key + 1);
+    }
+    return key;
+  }
+}

@@ -1,0 +1,153 @@
+package coref.inference.stages.admission;
+
+import coref.inference.context.RecoveryPass;
+import coref.inference.dataflow.KeyRange;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import java.io.Serializable;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
+public interface MentionInput extends Serializable {
+  /** Reads one of {@code parts} shares, the same each time. Together they hold every mention. */
+  void read(int part, int parts, Consumer<Mention> consumer);
+
+  /** The same, with the analysts' rulings among them, if it has any. */
+  default void read(
+      int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+    read(part, parts, mentions);
+  }
+
+  /**
+   * If these mentions begin a load, the size of the corpus that a new model is to be made for, and
+   * otherwise 0. What is stored must then be little enough to rescore in one epoch.
+   */
+  default long expectedCorpus() {
+    return 0;
+  }
+
+  /**
+   * A pass that takes an epoch's mentions of some names only.
+   *
+   * @param before the size of the corpus before the whole epoch
+   * @param after the most that it can be after it
+   * @param last whether the corpus has all names again after it
+   * @param unread what the later passes take, if this one is to begin with a fit to the whole load;
+   *     otherwise null
+   */
+  record NamePass(long before, long after, boolean last, MentionInput unread)
+      implements Serializable {
+    public boolean doubling() {
+      return after > 2 * before;
+    }
+  }
+
+  /** Whether its pass begins with a fit, whatever the model in use. */
+  default boolean beginsLoad() {
+    return expectedCorpus() > 0 || (namePass() != null && namePass().unread() != null);
+  }
+
+  /** Null if its mentions are of any names. */
+  default NamePass namePass() {
+    return null;
+  }
+
+  /** The same mentions, with this {@link #namePass}. */
+  default MentionInput as(NamePass namePass) {
+    record ByName(MentionInput source, NamePass namePass) implements WithDecisions {
+      @Override
+      public void read(
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+    }
+    return new ByName(this, namePass);
+  }
+
+  /** How its pass differs from an ordinary one, or null. */
+  default RecoveryPass recovery() {
+    return null;
+  }
+
+  /** The same mentions, for a pass of an epoch that has kept failing. */
+  default MentionInput during(RecoveryPass recovery) {
+    record Recovering(MentionInput source, RecoveryPass recovery) implements WithDecisions {
+      @Override
+      public void read(
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+    }
+    return new Recovering(this, recovery);
+  }
+
+  /** The mentions whose ids have these keys, and the rulings whose first mention has. */
+  default MentionInput within(KeyRange keys) {
+    return (WithDecisions)
+        (part, parts, mentions, rulings) -> {
+          if (!keys.equals(KeyRange.NONE)) {
+            read(
+                part,
+                parts,
+                onlyIf(mention -> keys.contains(keyOf(mention)), mentions),
+                onlyIf(ruling -> keys.contains(keyOf(ruling)), rulings));
+          }
+        };
+  }
+
+  /** What {@link #within} goes by. */
+  static long keyOf(Mention mention) {
+    return ShardLookup.keyOf(mention.id());
+  }
+
+  static long keyOf(DecisionEvent ruling) {
+    return ShardLookup.keyOf(ruling.decision().first());
+  }
+
+  /** The same mentions, with this {@link #expectedCorpus}. */
+  default MentionInput beginningLoad(long expectedCorpus) {
+    record Beginning(MentionInput source, long expectedCorpus) implements WithDecisions {
+      @Override
+      public void read(
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+        source.read(part, parts, mentions, rulings);
+      }
+    }
+    return new Beginning(this, expectedCorpus);
+  }
+
+  /**
+   * One of so many sources that together hold what this one does. Items are dealt by a hash of
+   * their part and place, so that halving a share again and again parts any two.
+   */
+  default MentionInput share(long index, long of) {
+    return (WithDecisions)
+        (part, parts, mentions, rulings) -> {
+          long[] dealt = {0};
+          Predicate<Object> ours = item -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
+          read(part, parts, onlyIf(ours, mentions), onlyIf(ours, rulings));
+        };
+  }
+
+  private static <T> Consumer<T> onlyIf(Predicate<? super T> wanted, Consumer<T> consumer) {
+    return item -> {
+      if (wanted.test(item)) {
+        consumer.accept(item);
+      }
+    };
+  }
+
+  /** A source that may have rulings. */
+  interface WithDecisions extends MentionInput {
+    @Override
+    void read(int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings);
+
+    @Override
+    default void read(int part, int parts, Consumer<Mention> consumer) {
+      read(part, parts, consumer, ruling -> {});
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package coref.inference.stages.admission;
+
+import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RecoveryPass.RecoveryAction;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.QuarantineCounts;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.updates.SubEntityExpander;
+import coref.model.Model;
+import coref.model.features.Features;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Moves mentions into the quarantine and out of it, between {@link AdmitMentionsStage} and {@link
+ * coref.inference.stages.attach.SummarizeMentionsStage}.
+ *
+ * <p>A quarantined mention keeps its text, but every stage sees a {@linkplain Mention#placeholder
+ * placeholder} instead. So entering and leaving are both revisions, and the later stages need no
+ * other case. A placeholder has no keys and stays alone, and a mention that is alone scores 0
+ * whatever its text, so the score stays exact.
+ *
+ * @param recovery null in an ordinary pass
+ */
+public record UpdateQuarantineStage(
+    ResolutionState previous, ModelStore models, RecoveryPass recovery) implements Stage {
+  public static final String MENTIONS = "quarantined";
+  public static final String PENDING = "quarantine_pending";
+
+  /** A ruling is quarantined by way of its mentions: decisions on those are not enforced. */
+  static void sendMentionsOf(DecisionEvent ruling, Exchange mail) {
+    for (String id : ruling.decision().mentions()) {
+      mail.post(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
+    }
+  }
+
+  /** The counts after a pass with this tally. */
+  public static QuarantineCounts after(QuarantineCounts before, Counters totals) {
+    return new QuarantineCounts(
+        before.mentions() + totals.get(MENTIONS),
+        before.pending() + totals.get(PENDING),
+        before.retryRequests());
+  }
+
+  /** Throws if the model cannot read the mention or, without one, if no fit could. */
+  public static void read(Mention mention, Model model) {
+    var unused = model == null ? Features.of(mention) : model.summarize(mention);
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    QuarantineWriter editor = new QuarantineWriter(shard, tally);
+    if (previous.quarantine().mentions() > 0) {
+      editor.changed().forEach(editor::releaseIfRevised);
+    }
+    if (previous.quarantine().pending() > 0) {
+      editor.separateAfterRebuild();
+    }
+    if (recovery == null) {
+      return;
+    }
+    SubEntityExpander.clear(shard);
+    shard.clear(InferenceTables.RESTLESS);
+    if (recovery.quarantines()) {
+      mail.each(
+          MessageChannels.SUSPECTS,
+          (key, in) -> editor.markChanged(editor.lookup.handleOf(in.string())));
+      editor.changed().forEach(editor::quarantine);
+    } else if (recovery.action() == RecoveryAction.CONFIRM) {
+      editor.pending().forEach(editor::quarantine);
+    } else if (recovery.action() == RecoveryAction.RETRY) {
+      editor.pending().forEach(editor::release);
+    }
+    if (recovery.action() == RecoveryAction.RESOLVE || recovery.action() == RecoveryAction.RETRY) {
+      editor.changed().forEach(editor::screen);
+    }
+  }
+
+  /** Writes one shard's rows, and tallies how the counts change. */
+  private final class QuarantineWriter {
+    private final Shard shard;
+    private final ShardLookup lookup;
+    private final Counters tally;
+    private final long requests = previous.quarantine().retryRequests();
+
+    QuarantineWriter(Shard shard, Counters tally) {
+      this.shard = shard;
+      this.lookup = new ShardLookup(shard, previous);
+      this.tally = tally;
+    }
+
+    LongList changed() {
+      LongList handles = new LongArrayList();
+      shard.scan(InferenceTables.CHANGES, (handle, row) -> handles.add(handle));
+      return handles;
+    }
+
+    LongList pending() {
+      LongList handles = new LongArrayList();
+      QuarantineEntry.forEachPending(shard, recovery.keys(), requests, handles::add);
+      return handles;
+    }
+
+    /** A new body gets a chance of its own. What it replaces is the placeholder. */
+    void releaseIfRevised(long handle) {
+      if (lookup.isQuarantined(handle)) {
+        MentionChange change = MentionChange.fromRow(shard.get(InferenceTables.CHANGES, handle));
+        Mention placeholder = Mention.placeholder(change.replaced().type());
+        shard.put(
+            InferenceTables.CHANGES,
+            handle,
+            new MentionChange(change.before(), placeholder).toRow());
+        remove(handle);
+      }
+    }
+
+    /** Has an old mention taken out of its entity, as it was summarized until now. */
+    void markChanged(long handle) {
+      if (shard.get(InferenceTables.CHANGES, handle) == null && lookup.assignment(handle) != null) {
+        MentionChange change =
+            new MentionChange(lookup.assignment(handle), lookup.evidence(handle));
+        shard.put(InferenceTables.CHANGES, handle, change.toRow());
+      }
+    }
+
+    /** All at once, whatever the pass is for, since the score is inexact until they are alone. */
+    void separateAfterRebuild() {
+      Map<Long, String> errors = new TreeMap<>();
+      shard.scan(
+          InferenceTables.QUARANTINE,
+          (handle, row) -> {
+            QuarantineEntry entry = QuarantineEntry.fromRow(row);
+            if (entry.failedAt() == QuarantineEntry.NOT_ALONE) {
+              errors.put(handle, entry.error());
+            }
+            return true;
+          });
+      errors.forEach(
+          (handle, error) -> {
+            markChanged(handle);
+            put(handle, new QuarantineEntry(requests, error));
+          });
+    }
+
+    void release(long handle) {
+      markChanged(handle);
+      remove(handle);
+    }
+
+    /**
+     * Quarantines a mention that the model cannot read. Such a bug tends to hit many mentions, and
+     * this finds them all in one pass, where bisection would take several passes for each.
+     */
+    void screen(long handle) {
+      Model model = previous.model() == null ? null : models.load(previous.model().address());
+      try {
+        read(lookup.mention(handle), model);
+      } catch (RuntimeException | StackOverflowError e) {
+        put(handle, new QuarantineEntry(requests, e.toString()));
+      }
+    }
+
+    void quarantine(long handle) {
+      long failedAt =
+          recovery.action() == RecoveryAction.SUSPECT ? QuarantineEntry.SUSPECT : requests;
+      put(handle, new QuarantineEntry(failedAt, recovery.error()));
+    }
+
+    private void put(long handle, QuarantineEntry entry) {
+      remove(handle);
+      shard.put(InferenceTables.QUARANTINE, handle, entry.toRow());
+      count(entry, 1);
+    }
+
+    private void remove(long handle) {
+      byte[] row = shard.get(InferenceTables.QUARANTINE, handle);
+      if (row != null) {
+        shard.delete(InferenceTables.QUARANTINE, handle);
+        count(QuarantineEntry.fromRow(row), -1);
+      }
+    }
+
+    private void count(QuarantineEntry entry, int sign) {
+      tally.add(MENTIONS, sign);
+      tally.add(PENDING, entry.isPending(requests) ? sign : 0);
+    }
+  }
+}

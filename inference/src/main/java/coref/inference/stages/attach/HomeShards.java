@@ -1,0 +1,87 @@
+package coref.inference.stages.attach;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Sharding;
+import coref.inference.superentities.NewMention;
+import coref.inference.superentities.RandomPlacementStage;
+import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Where each of one shard's new mentions is sampled, unless it joins an old entity: at the key of
+ * its name.
+ *
+ * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and
+ * it can tell a hot name by counting its own. A hot name is divided by a further key, and a hot
+ * further key at random. Shards may judge differently: scored edges mend every cut.
+ */
+final class HomeShards {
+  /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
+  static final int GROUP = 4096;
+
+  private final List<NewMention> arrivals;
+  private final long[] homes;
+  private final boolean[] hot;
+
+  HomeShards(List<NewMention> arrivals, RoundContext context, Sharding sharding) {
+    this.arrivals = arrivals;
+    this.homes = new long[arrivals.size()];
+    this.hot = new boolean[arrivals.size()];
+    if (context.settings().placement() == InferenceSettings.PlacementStrategy.RANDOM) {
+      Arrays.setAll(
+          homes,
+          i -> RandomPlacementStage.randomOwner(arrivals.get(i).handle(), context, sharding));
+    } else {
+      chooseByName(sharding.shards());
+    }
+  }
+
+  long of(int arrival) {
+    return homes[arrival];
+  }
+
+  /** Whether its name and its further key are both hot, as those of a very large entity are. */
+  boolean isHot(int arrival) {
+    return hot[arrival];
+  }
+
+  void sendAll(Exchange mail) {
+    for (int i = 0; i < homes.length; i++) {
+      arrivals.get(i).send(homes[i], mail);
+    }
+  }
+
+  private void chooseByName(int shards) {
+    Arrays.setAll(homes, i -> arrivals.get(i).nameKey());
+    long share = Math.max(GROUP, homes.length / 50);
+    long limit = Math.max(4, share / shards);
+    Long2IntOpenHashMap counts = count(homes);
+    for (int i = 0; i < homes.length; i++) {
+      if (counts.get(homes[i]) > limit) {
+        homes[i] = Hashes.of(homes[i], arrivals.get(i).furtherKey());
+      }
+    }
+    counts = count(homes);
+    for (int i = 0; i < homes.length; i++) {
+      long count = counts.get(homes[i]);
+      hot[i] = count > limit;
+      if (hot[i]) {
+        long pieces = 2 * Long.highestOneBit(Math.max(1, count * shards / share));
+        homes[i] = Hashes.of(homes[i], arrivals.get(i).handle() % pieces);
+      }
+      homes[i] = Sharding.key(homes[i]);
+    }
+  }
+
+  private static Long2IntOpenHashMap count(long[] keys) {
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(keys.length);
+    for (long key : keys) {
+      counts.addTo(key, 1);
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,75 @@
+package coref.inference.stages.attach;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.superentities.CandidateEdge;
+import coref.inference.superentities.NewMention;
+import coref.inference.superentities.SuperEntityMember;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Gives each new mention to exactly one owner: the old entity of its strongest edge, or else the
+ * home of its name. It does for mentions what {@link
+ * coref.inference.superentities.FormSuperEntitiesStage} does for entities.
+ */
+public record RouteMentionsStage(RoundContext context) implements Stage {
+  /** A row of {@link InferenceTables#ARRIVALS}. */
+  public record PendingMention(long home, byte[] summary) {
+    public static PendingMention of(byte[] row) {
+      ByteReader in = new ByteReader(row);
+      return new PendingMention(in.fixed64(), in.bytes());
+    }
+
+    byte[] toRow() {
+      return new ByteWriter(summary.length + 12).fixed64(home).bytes(summary).toBytes();
+    }
+
+    /** As an entity of its own, which is how it is scored. */
+    public byte[] asEntity(long handle, RoundContext context) {
+      MoveUnit part = MoveUnit.arrival(handle, summary, null);
+      return StoredEntity.row(List.of(part), null, false, context.epoch());
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    LongSet attached = new LongOpenHashSet();
+    mail.byKey(
+        MessageChannels.EDGES,
+        CandidateEdge::read,
+        (handle, edges) -> {
+          CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
+          if (best.gain() > 0) {
+            edges.remove(best);
+            byte[] summary =
+                PendingMention.of(shard.get(InferenceTables.ARRIVALS, handle)).summary();
+            new SuperEntityMember(
+                    handle, summary, best.keys(), best.gain(), CandidateEdge.firstKeys(edges))
+                .send(best.host(), mail);
+            attached.add(handle);
+          }
+        });
+    shard.scan(
+        InferenceTables.ARRIVALS,
+        (handle, row) -> {
+          if (!attached.contains(handle)) {
+            PendingMention waiting = PendingMention.of(row);
+            new NewMention(handle, waiting.summary()).send(waiting.home(), mail);
+          }
+          return true;
+        });
+    shard.clear(InferenceTables.ARRIVALS);
+  }
+}

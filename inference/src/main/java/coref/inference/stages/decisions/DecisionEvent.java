@@ -1,0 +1,36 @@
+package coref.inference.stages.decisions;
+
+import coref.model.Decision;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+
+/** One request to make a decision, or to revoke it, as the log holds it. */
+public record DecisionEvent(Decision decision, boolean revokes, Attribution signature) {
+  /**
+   * Who asked, and when.
+   *
+   * @param ticket from 1 on, unique, and higher than that of any request that had been answered
+   * @param time milliseconds since 1970, for people to read. It decides nothing
+   * @param author empty if none was given, as is {@code note}
+   */
+  public record Attribution(long ticket, long time, String author, String note) {
+    public static final Attribution NONE = new Attribution(0, 0, "", "");
+
+    void writeTo(ByteWriter out) {
+      out.varint(ticket).signed(time).string(author).string(note);
+    }
+
+    static Attribution readFrom(ByteReader in) {
+      return new Attribution(in.varint(), in.signed(), in.string(), in.string());
+    }
+  }
+
+  public void writeTo(ByteWriter out) {
+    decision.writeTo(out);
+    signature.writeTo(out.varint(revokes ? 1 : 0));
+  }
+
+  public static DecisionEvent readFrom(ByteReader in) {
+    return new DecisionEvent(Decision.readFrom(in), in.varint() == 1, Attribution.readFrom(in));
+  }
+}

@@ -1,0 +1,43 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Table.Kind;
+import coref.model.codec.ByteReader;
+import coref.model.codec.Hashes;
+
+/**
+ * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
+ * them is followed there without an exchange for each link.
+ */
+public record DecisionStore(RowReader rows) {
+  /** The first key of the docket's bucket. Whatever concerns the docket is sent here. */
+  public static final long HOME = 0;
+
+  /** The last key of that bucket. */
+  public static final long END = Sharding.beside(HOME, -1);
+
+  /** The {@link DecisionState}s, newest first. */
+  public static final Table VERDICTS = new Table(8, "verdicts", Kind.PACKED);
+
+  /** The keys of the contradicted verdicts, with empty rows. */
+  public static final Table CONTRADICTED = new Table(9, "contradicted", Kind.PACKED);
+
+  /** A hash of a mention's id to the keys of the verdicts on it. Two mentions may share a row. */
+  static final Table DECIDED = new Table(10, "decided", Kind.PACKED);
+
+  static long keyOf(String mention) {
+    return Sharding.beside(HOME, Hashes.of(mention));
+  }
+
+  public DecisionState verdict(long key) {
+    return DecisionState.fromRow(rows.get(VERDICTS, key));
+  }
+
+  /** The keys of all verdicts on the mention, and perhaps of others, ascending. */
+  public long[] keysOn(String mention) {
+    byte[] row = rows.get(DECIDED, keyOf(mention));
+    return row == null ? new long[0] : new ByteReader(row).longs();
+  }
+}

@@ -1,0 +1,104 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Shard;
+import coref.inference.stages.decisions.DecisionState.Status;
+import coref.model.Decision;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Writes the {@link DecisionStore}, and tallies how its counts change. */
+final class DecisionStoreWriter {
+  private final DecisionStore docket;
+  private final Shard shard;
+  private final Counters tally;
+
+  /** The rows of {@link DecisionStore#DECIDED} in use. That of a much decided mention is long. */
+  private final Map<Long, LongSortedSet> lists = new HashMap<>();
+
+  DecisionStoreWriter(Shard shard, Counters tally) {
+    this.docket = new DecisionStore(shard);
+    this.shard = shard;
+    this.tally = tally;
+  }
+
+  /** Before {@link #finish}, it lists no new verdict under its mentions. */
+  DecisionStore docket() {
+    return docket;
+  }
+
+  DecisionState verdictOn(Decision decision) {
+    long key = find(decision);
+    return key < 0 ? DecisionState.none(decision) : docket.verdict(key);
+  }
+
+  /** Writes a verdict, which is placed by the ticket if it is new. */
+  void enter(DecisionState before, DecisionState after, long ticket) {
+    long key = find(after.decision());
+    if (key < 0) {
+      key = DecisionStore.END - ticket;
+      while (shard.get(DecisionStore.VERDICTS, key) != null) {
+        key--; // Only if tickets were given out again, as after a restore from a backup.
+      }
+      list(key, after.decision());
+    }
+    replace(key, before, after);
+  }
+
+  /** Lists and counts a verdict that is stored already. */
+  void index(long key, DecisionState verdict) {
+    list(key, verdict.decision());
+    count(key, DecisionState.none(verdict.decision()), verdict);
+  }
+
+  private void list(long key, Decision decision) {
+    decision.mentions().forEach(mention -> listOf(mention).add(key));
+  }
+
+  void replace(long key, DecisionState before, DecisionState after) {
+    shard.put(DecisionStore.VERDICTS, key, after.toRow());
+    count(key, before, after);
+  }
+
+  private void count(long key, DecisionState before, DecisionState after) {
+    tally.add(DecisionStages.STANDING, Boolean.compare(after.stands(), before.stands()));
+    int contradicted =
+        Boolean.compare(
+            after.status() == Status.CONTRADICTED, before.status() == Status.CONTRADICTED);
+    tally.add(DecisionStages.CONTRADICTED, contradicted);
+    if (contradicted > 0) {
+      shard.put(DecisionStore.CONTRADICTED, key, new byte[0]);
+    } else if (contradicted < 0) {
+      shard.delete(DecisionStore.CONTRADICTED, key);
+    }
+  }
+
+  void finish() {
+    lists.forEach(
+        (row, keys) ->
+            shard.put(
+                DecisionStore.DECIDED, row, new ByteWriter().longs(keys.toLongArray()).toBytes()));
+  }
+
+  /** The key of the decision's verdict, or -1. */
+  private long find(Decision decision) {
+    LongSortedSet first = listOf(decision.first());
+    LongSortedSet second = listOf(decision.second());
+    for (long key : first.size() < second.size() ? first : second) {
+      if (first.contains(key)
+          && second.contains(key)
+          && docket.verdict(key).decision().equals(decision)) {
+        return key;
+      }
+    }
+    return -1;
+  }
+
+  private LongSortedSet listOf(String mention) {
+    return lists.computeIfAbsent(
+        DecisionStore.keyOf(mention), row -> new LongRBTreeSet(docket.keysOn(mention)));
+  }
+}

@@ -1,0 +1,57 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+
+/**
+ * Carries out the docket's orders: each mention sends its host its summary with the old ties and
+ * with the new, and its entity goes there too. So a sealed mention is reached like any other.
+ */
+public record ExtractConstrainedStage(RoundContext context) implements Stage {
+  /** A mention that is taken out of its entity, and put into a group. */
+  record ExtractedMention(long entity, int group, SummaryRevision out, SummaryRevision in) {
+    static ExtractedMention read(ByteReader in) {
+      long handle = in.fixed64();
+      Assignment from = Assignment.fromRow(in.bytes());
+      return new ExtractedMention(
+          from.entity(),
+          in.count(),
+          new SummaryRevision(true, handle, from.page(), in.bytes()),
+          new SummaryRevision(false, handle, EntityIds.NONE, in.bytes()));
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    RegroupRequest.receive(
+        mail,
+        order -> {
+          Summary summary = context.model().summarize(lookup.mention(order.handle()));
+          long[] old = MentionConstraints.replace(shard, order.handle(), order.ties());
+          mail.post(MessageChannels.LIFTED, order.host())
+              .fixed64(order.handle())
+              .bytes(lookup.assignment(order.handle()).toRow())
+              .varint(order.group())
+              .bytes(MoveUnit.pack(summary.tie(old)))
+              .bytes(MoveUnit.pack(summary.tie(order.ties())));
+        });
+    RegroupRequest.EntityRequest.receive(
+        mail,
+        escort -> {
+          byte[] row = shard.get(context.tables().entities(), escort.entity());
+          mail.post(MessageChannels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
+        });
+  }
+}

@@ -1,0 +1,53 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the docket what each summoned mention is, and where. */
+record LocateMentionsStage(int generation) implements Stage {
+  record LocatedMention(String id, long handle, boolean person, long entity) {
+    static List<LocatedMention> receive(Exchange mail) {
+      List<LocatedMention> all = new ArrayList<>();
+      mail.each(
+          DecisionStages.LOCATED,
+          (docket, in) ->
+              all.add(
+                  new LocatedMention(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
+      return all;
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+    mail.each(DecisionStages.TO_LOCATE, (key, in) -> locate(in.string(), lookup, shard, mail));
+  }
+
+  private static void locate(String id, ShardLookup lookup, Shard shard, Exchange mail) {
+    long handle = lookup.handleOf(id);
+    Assignment assignment = lookup.assignment(handle);
+    if (lookup.isQuarantined(handle)) {
+      // It stays alone. The row of ties has its decisions judged again when it is released.
+      MentionConstraints.replace(shard, handle, new long[0]);
+      mail.post(DecisionStages.QUARANTINED, DecisionStore.HOME).string(id);
+    } else if (assignment == null) {
+      // A gateway lets no unknown mention through, but a salvage may have given this one up since.
+      mail.post(DecisionStages.MISSING, DecisionStore.HOME).string(id);
+    } else {
+      boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
+      mail.post(DecisionStages.LOCATED, DecisionStore.HOME)
+          .string(id)
+          .fixed64(handle)
+          .varint(person ? 1 : 0)
+          .fixed64(assignment.entity());
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Table.Kind;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The ties in each mention's summary, kept at the mention's shard. */
+public final class MentionConstraints {
+  /** Handle to ties, for each mention that was ever decided on. */
+  private static final Table TIES = new Table(11, "ties", Kind.PACKED);
+
+  /** Handle to its ties in the snapshot before, for each mention that this epoch tied anew. */
+  static final Table RETIED = new Table(12, "retied", Kind.SCRATCH);
+
+  private static final long[] NONE = {};
+
+  private MentionConstraints() {}
+
+  public static long[] now(RowReader rows, long handle) {
+    byte[] row = rows.get(TIES, handle);
+    return row == null ? NONE : new ByteReader(row).longs();
+  }
+
+  /** The ties that the mention had when this epoch began, or null if it has left them alone. */
+  public static long[] before(RowReader rows, long handle) {
+    byte[] row = rows.get(RETIED, handle);
+    return row == null ? null : new ByteReader(row).longs();
+  }
+
+  /** Returns the ties that these replace. */
+  public static long[] replace(Shard shard, long handle, long[] ties) {
+    long[] old = now(shard, handle);
+    if (shard.get(RETIED, handle) == null) {
+      shard.put(RETIED, handle, new ByteWriter().longs(old).toBytes());
+    }
+    shard.put(TIES, handle, new ByteWriter().longs(ties).toBytes());
+    return old;
+  }
+
+  /**
+   * Takes a revised mention's ties off until its decisions are judged again, and returns them. It
+   * starts alone, and a tie that waits to be mended could pay for a move that breaks another.
+   */
+  public static long[] release(Shard shard, long handle, Counters tally) {
+    if (shard.get(TIES, handle) == null) {
+      return NONE;
+    }
+    tally.add(DecisionStages.RELEASED, 1);
+    replace(shard, handle, NONE);
+    return before(shard, handle);
+  }
+
+  /** Replaces the ties of all of the shard's mentions, in a rebuild. */
+  static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
+    shard.clear(TIES);
+    ties.forEach(
+        (handle, ends) ->
+            shard.put(TIES, handle, new ByteWriter().longs(ends.toLongArray()).toBytes()));
+  }
+}

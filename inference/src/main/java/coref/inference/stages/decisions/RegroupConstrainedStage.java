@@ -1,0 +1,225 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.moves.OwnedEntities;
+import coref.inference.moves.WorkCounter;
+import coref.inference.sampler.Sampler;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.decisions.ExtractConstrainedStage.ExtractedMention;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.inference.superentities.SuperEntity;
+import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Model;
+import coref.model.Summary;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Samples the groups that the docket has formed with what is left of their entities. Each group
+ * starts as an entity of its own, so every decision in force is obeyed from the first move.
+ *
+ * <p>It searches from two starts, and keeps the better. With the old entities intact, the groups
+ * find their way back. With those in pieces, two mentions that are different can each gather their
+ * own kin, which no single move from the intact entity would begin.
+ *
+ * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
+ * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
+ * that the decisions name, and takes back those that gain by it. The largest also takes in sampled
+ * entities.
+ */
+public record RegroupConstrainedStage(RoundContext context) implements Stage {
+  private static final int MOST_SOURCES = 8;
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
+    WorkCounter effort = new WorkCounter();
+    Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
+    mail.each(
+        MessageChannels.ESCORTS,
+        (host, in) -> {
+          long id = in.fixed64();
+          byte[] row = in.bytes();
+          mail.budget().reserve(row.length);
+          rows.put(id, row);
+        });
+    mail.byKey(
+        MessageChannels.LIFTED,
+        ExtractedMention::read,
+        (host, lifted) -> regroup(host, lifted, rows, owner, mail, effort));
+    owner.report(tally);
+    CounterNames.add(effort, tally);
+  }
+
+  private void regroup(
+      long host,
+      List<ExtractedMention> lifted,
+      Long2ObjectMap<byte[]> rows,
+      SuperEntityWorker owner,
+      Exchange mail,
+      WorkCounter effort) {
+    Model model = owner.model();
+    Map<Long, AffectedEntity> affected = new TreeMap<>();
+    Map<Integer, List<MoveUnit>> groups = new TreeMap<>();
+    for (ExtractedMention mention : lifted) {
+      AffectedEntity from = affected.get(mention.entity());
+      if (from == null) {
+        byte[] row = rows.remove(mention.entity());
+        StoredEntity entity = context.entity(mention.entity(), row, model);
+        from = new AffectedEntity(entity, row.length, new ArrayList<>());
+        affected.put(mention.entity(), from);
+      }
+      from.withdrawals.add(mention.out());
+      groups
+          .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
+          .addAll(SummaryRevision.placed(from.entity, List.of(mention.in()), model, mail));
+    }
+    List<UnpackedEntity> loose = new ArrayList<>();
+    groups.values().forEach(group -> loose.add(UnpackedEntity.of(group, model)));
+    List<StoredEntity> before = new ArrayList<>();
+    UnpackedEntity largest = null;
+    Deque<AffectedEntity> unsampled = removeTooLarge(affected);
+    while (!unsampled.isEmpty()) {
+      AffectedEntity large = unsampled.removeFirst();
+      UnpackedEntity whole = ownSum(large.remaining(owner, mail));
+      // Before the sampling, which might attach them to a group that belongs elsewhere.
+      absorb(whole, loose, part -> part.entity() == large.entity.id());
+      if (unsampled.isEmpty()) {
+        largest = whole;
+        before.add(large.entity);
+      } else {
+        owner.keep(
+            new SuperEntity(
+                host, List.of(large.entity), List.of(whole), true, SuperEntityWorker.ALL_KEYS));
+      }
+    }
+    List<List<MoveUnit>> intact =
+        new ArrayList<>(loose.stream().map(UnpackedEntity::parts).toList());
+    List<List<MoveUnit>> inPieces = new ArrayList<>(intact);
+    for (AffectedEntity one : affected.values()) {
+      before.add(one.entity);
+      List<MoveUnit> remaining = one.remaining(owner, mail);
+      intact.add(remaining);
+      remaining.forEach(part -> inPieces.add(List.of(part)));
+    }
+    intact.removeIf(List::isEmpty);
+    List<UnpackedEntity> after = new ArrayList<>();
+    if (!intact.isEmpty()) {
+      OwnedEntities one = search(intact, false, host, effort);
+      OwnedEntities other = search(inPieces, true, host, effort);
+      after.addAll((other.score() > one.score() ? other : one).entities());
+    }
+    if (largest != null) {
+      absorb(largest, after, part -> true);
+      after.add(largest);
+    }
+    owner.keep(new SuperEntity(host, before, after, true, SuperEntityWorker.ALL_KEYS));
+  }
+
+  /** An entity that holds mentions which the decisions name. */
+  private record AffectedEntity(StoredEntity entity, int bytes, List<SummaryRevision> withdrawals) {
+    List<MoveUnit> remaining(SuperEntityWorker owner, Exchange mail) {
+      owner.discount(entity);
+      return SummaryRevision.remaining(entity, withdrawals, owner.model(), mail);
+    }
+  }
+
+  /**
+   * Takes out the entities that are not sampled, the smallest first. One that gives up half of its
+   * mentions is always sampled: they are in memory anyway, and its id may have to follow them.
+   */
+  private Deque<AffectedEntity> removeTooLarge(Map<Long, AffectedEntity> affected) {
+    Deque<AffectedEntity> removed = new ArrayDeque<>();
+    long left = context.settings().movableBytes();
+    for (AffectedEntity one :
+        affected.values().stream()
+            .sorted(Comparator.comparingInt(AffectedEntity::bytes))
+            .toList()) {
+      left -= one.bytes;
+      if (left < 0 && 2L * one.withdrawals.size() < one.entity.size()) {
+        removed.add(affected.remove(one.entity.id()));
+      }
+    }
+    return removed;
+  }
+
+  private UnpackedEntity ownSum(List<MoveUnit> parts) {
+    Summary sum = context.model().empty();
+    parts.forEach(part -> sum.add(part.summary()));
+    return new UnpackedEntity(parts, sum, false);
+  }
+
+  /** Moves the candidates that gain by it into the entity, the best first. */
+  private static void absorb(
+      UnpackedEntity entity, List<UnpackedEntity> candidates, Predicate<MoveUnit> mayJoin) {
+    Summary sum = entity.summary();
+    List<UnpackedEntity> bestFirst =
+        candidates.stream()
+            .filter(candidate -> candidate.parts().stream().allMatch(mayJoin))
+            .map(candidate -> Map.entry(-sum.gain(candidate.summary()), candidate))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList();
+    for (UnpackedEntity candidate : bestFirst) {
+      if (sum.gain(candidate.summary()) > 0) {
+        sum.add(candidate.summary());
+        entity.parts().addAll(candidate.parts());
+        candidates.remove(candidate);
+      }
+    }
+  }
+
+  private OwnedEntities search(
+      List<List<MoveUnit>> start, boolean anneal, long host, WorkCounter effort) {
+    Model model = context.model();
+    OwnedEntities entities =
+        new OwnedEntities(
+            model, start.stream().map(parts -> UnpackedEntity.of(parts, model)).toList());
+    Sampler sampler =
+        new Sampler(entities, context.settings().tactics(), context.seed(host), effort);
+    if (anneal) {
+      sampler.anneal();
+    } else {
+      sampler.reconsiderAll();
+    }
+    sampler.settle();
+    tryTheWayBack(start, entities, sampler);
+    sampler.settle();
+    return entities;
+  }
+
+  /** A sealed entity keeps few of its keys, so the sampler may never propose to go back to it. */
+  private static void tryTheWayBack(
+      List<List<MoveUnit>> start, OwnedEntities entities, Sampler sampler) {
+    Long2IntMap lastPart = new Long2IntOpenHashMap();
+    for (int part = 0; part < entities.parts(); part++) {
+      lastPart.put(entities.part(part).entity(), part);
+    }
+    int first = 0;
+    for (List<MoveUnit> parts : start) {
+      for (long source :
+          parts.stream().mapToLong(MoveUnit::entity).distinct().limit(MOST_SOURCES).toArray()) {
+        sampler.follow(first, lastPart.get(source), 0);
+      }
+      first += parts.size();
+    }
+  }
+}

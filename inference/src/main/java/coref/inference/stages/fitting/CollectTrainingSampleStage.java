@@ -1,0 +1,46 @@
+package coref.inference.stages.fitting;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSampleBySource;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+
+/** Hands the distributor this shard's share of a bounded sample of each source. */
+public final class CollectTrainingSampleStage implements Stage {
+  private static final long serialVersionUID = 1;
+
+  /** The size of all mentions. */
+  public static final String BYTES = "mention_bytes";
+
+  private final byte[] sources;
+
+  CollectTrainingSampleStage(SourceClassifier sources) {
+    ByteWriter out = new ByteWriter();
+    sources.writeTo(out);
+    this.sources = out.toBytes();
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    TrainingSampleBySource sample =
+        new TrainingSampleBySource(
+            SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards());
+    long[] bytes = {0};
+    shard.scan(
+        InferenceTables.MENTIONS,
+        (handle, row) -> {
+          if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
+            sample.offer(row);
+            bytes[0] += row.length;
+          }
+          return true;
+        });
+    tally.add(BYTES, bytes[0]);
+    tally.note(sample.toBytes());
+  }
+}

@@ -1,0 +1,242 @@
+package coref.inference.stages.fitting;
+
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ShardLookup;
+import coref.model.CommonValues;
+import coref.model.Model;
+import coref.model.ValueOccurrence;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Finds the names and identifiers that far more entities have than the model believes, before the
+ * mentions that show it are resolved. {@link coref.inference.stages.admission.ReadMentionsStage}
+ * sends a sample of their uses to each value's shard, where this stage adds them to those of
+ * earlier epochs. It needs no exchange of its own.
+ *
+ * <p>Amending the model costs a scan of all mentions, and in a vast corpus some value passes any
+ * fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions have
+ * come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. The others wait for
+ * the next refit, which summarizes all mentions anyway: see {@link #underrated}.
+ *
+ * @param before the size of the corpus before this epoch
+ * @param mentions its size with this epoch
+ * @param growth that size over the one that the model was made for, or 1 if that is more
+ */
+public record DetectCommonValuesStage(long before, long mentions, double growth) implements Stage {
+  /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
+  private static final Table SAMPLES = new Table(14, "bearers", Table.Kind.PACKED);
+
+  /** One mention in so many is looked at. A value is found at about 64 mentions. */
+  private static final int ONE_IN = 4;
+
+  /** A name is reported if it has this many times more mentions than it should have bearers. */
+  private static final int SURPRISE = 64;
+
+  /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
+  private static final double BACKGROUND_RATE = 1e-5;
+
+  /** By all shards together, at one time. The others are reported when they are next used. */
+  private static final int MAX_REPORTED = 20_000;
+
+  /** What one shard has read of a value. */
+  private record PartialSketch(long expected, ValueSketch sample) {
+    static PartialSketch read(ByteReader in) {
+      PartialSketch uses = new PartialSketch(in.varint(), new ValueSketch());
+      uses.sample.addAll(in.bytes());
+      return uses;
+    }
+  }
+
+  /**
+   * A value's row.
+   *
+   * @param lowest the least that its {@link #surplus} has been, at most 0. It is kept only for a
+   *     value that the model underrates, which spares the other rows a write in each epoch
+   */
+  private record History(ValueSketch sample, OptionalLong lowest) {
+    static History fromRow(byte[] row) {
+      ValueSketch sample = new ValueSketch();
+      int end = row == null ? 0 : Math.min(row.length, ValueSketch.MAX_BYTES);
+      if (row != null) {
+        sample.addAll(Arrays.copyOf(row, end));
+      }
+      return new History(
+          sample,
+          row == null || row.length == end
+              ? OptionalLong.empty()
+              : OptionalLong.of(
+                  -new ByteReader(Arrays.copyOfRange(row, end, row.length)).varint()));
+    }
+
+    byte[] toRow() {
+      byte[] entries = sample.toBytes();
+      return lowest.isEmpty()
+          ? entries
+          : new ByteWriter().raw(entries, 0, entries.length).varint(-lowest.getAsLong()).toBytes();
+    }
+  }
+
+  /** Names the model whose beliefs are checked. Its address is null before the first fit. */
+  public record ModelToCheck(ModelStore models, String address) implements Serializable {
+    public OccurrenceSender sender() {
+      return new OccurrenceSender(address == null ? null : models.load(address));
+    }
+  }
+
+  /** Collects the uses in one shard's share of the source, so that each value is sent once. */
+  public static final class OccurrenceSender {
+    private final Model model;
+    private final Long2ObjectMap<PartialSketch> byValue = new Long2ObjectLinkedOpenHashMap<>();
+
+    private OccurrenceSender(Model model) {
+      this.model = model;
+    }
+
+    /** The key is that of the mention's id. */
+    public void offer(long key, Mention mention) {
+      long hash = Hashes.of(key, ONE_IN);
+      if (hash % ONE_IN == 0) {
+        for (ValueOccurrence use : usesOf(mention)) {
+          byValue
+              .computeIfAbsent(
+                  use.value(), absent -> new PartialSketch(use.expected(), new ValueSketch()))
+              .sample
+              .add(hash, use.bearer());
+        }
+      }
+    }
+
+    /** A body that the model cannot read must still be stored. It fails when it is summarized. */
+    private List<ValueOccurrence> usesOf(Mention mention) {
+      try {
+        return ValueOccurrence.of(mention, model);
+      } catch (RuntimeException unreadable) {
+        return List.of();
+      }
+    }
+
+    public void send(Exchange mail) {
+      byValue.forEach(
+          (value, uses) ->
+              mail.post(MessageChannels.USES, value)
+                  .varint(uses.expected)
+                  .bytes(uses.sample.toBytes()));
+    }
+  }
+
+  /** The model is null before the first fit. */
+  public static DetectCommonValuesStage of(ModelRef model, long before, long mentions) {
+    double growth = model == null ? 1 : Math.max(1, (double) mentions / model.madeFor());
+    return new DetectCommonValuesStage(before, mentions, growth);
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    List<long[]> common = new ArrayList<>();
+    mail.byKey(
+        MessageChannels.USES,
+        PartialSketch::read,
+        (value, sent) -> {
+          byte[] stored = shard.get(SAMPLES, value);
+          History past = History.fromRow(stored);
+          ValueSketch sample = past.sample;
+          long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
+          sent.forEach(uses -> sample.addAll(uses.sample.toBytes()));
+          long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
+          double uses = sample.mentions() * ONE_IN;
+          boolean underrated = sample.isShared() && uses >= SURPRISE * expected * growth;
+          if (underrated && surplus(sample, mentions) - lowest >= uses / 2) {
+            common.add(new long[] {value, (long) Math.ceil(uses / growth)});
+          }
+          byte[] row =
+              new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty())
+                  .toRow();
+          if (!Arrays.equals(row, stored)) {
+            shard.put(SAMPLES, value, row);
+          }
+        });
+    report(common, shard, tally);
+  }
+
+  private static void report(List<long[]> common, Shard shard, Counters tally) {
+    common.stream()
+        .sorted(Comparator.comparingLong(found -> -found[1]))
+        .limit(1 + MAX_REPORTED / shard.sharding().shards())
+        .forEach(found -> tally.note(new ByteWriter().longs(found).toBytes()));
+  }
+
+  /** A value's mentions, less those that the background rate gives in a corpus of this size. */
+  private static long surplus(ValueSketch sample, long corpus) {
+    return Math.round(sample.mentions() * ONE_IN - BACKGROUND_RATE * corpus);
+  }
+
+  /**
+   * The identifiers that a sample shows to be shared. A model that knows these from its fit never
+   * has to be amended for a value that much of the corpus already holds.
+   */
+  static CommonValues sharedIn(Stream<Mention> sample) {
+    OccurrenceSender uses = new OccurrenceSender(null);
+    sample.forEach(mention -> uses.offer(ShardLookup.keyOf(mention.id()), mention));
+    Map<Long, Long> bearers = new HashMap<>();
+    uses.byValue.forEach(
+        (value, found) -> {
+          if (found.sample.isShared()) {
+            bearers.put(value, (long) (found.sample.mentions() * ONE_IN));
+          }
+        });
+    return CommonValues.NONE.with(bearers);
+  }
+
+  /** The commonest of the values that the model underrated when they were last used. */
+  public static CommonValues underrated(Workers workers) {
+    record ListUnderratedValuesStage() implements Stage {
+      @Override
+      public void run(Shard shard, Exchange mail, Counters tally) {
+        List<long[]> common = new ArrayList<>();
+        shard.scan(
+            SAMPLES,
+            (value, row) -> {
+              History history = History.fromRow(row);
+              if (history.lowest.isPresent()) {
+                common.add(new long[] {value, (long) (history.sample.mentions() * ONE_IN)});
+              }
+              return true;
+            });
+        report(common, shard, tally);
+      }
+    }
+    return CommonValues.NONE.with(reported(workers.run(new ListUnderratedValuesStage())));
+  }
+
+  /** The values that the stage reported, each with a high estimate of its bearers. */
+  public static Map<Long, Long> reported(Counters tally) {
+    Map<Long, Long> bearers = new HashMap<>();
+    for (byte[] note : tally.notes()) {
+      long[] found = new ByteReader(note).longs();
+      bearers.put(found[0], found[1]);
+    }
+    return bearers;
+  }
+}

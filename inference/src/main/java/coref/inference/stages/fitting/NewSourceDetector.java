@@ -1,0 +1,90 @@
+package coref.inference.stages.fitting;
+
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.model.Model;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Notices a kind of source that the model was not fitted to, or only to the beginning of. Such a
+ * source may be far too small to show in the growth of the corpus.
+ *
+ * <p>Any source has some mentions that are laid out as none in its sample was. So those are counted
+ * by a cumulative sum (CUSUM) of their excess over the usual share, which never falls below 0.
+ */
+public final class NewSourceDetector {
+  private static final String ARRIVED = "arrived of kind ";
+
+  /** Beside the model's kinds: a layout that the sample lacked, though it may be a likely one. */
+  private static final int UNSEEN = -1;
+
+  /** The shares of new mentions that may be unfamiliar, and unseen beyond what the fit expects. */
+  private static final double USUALLY_UNFAMILIAR = 2e-3;
+
+  private static final double USUALLY_UNSEEN = 0.1;
+
+  /** One new mention in so many is classified. */
+  private static final int ONE_IN = 8;
+
+  /** A smaller source would not be found in the sample, and is no reason to rescore the rest. */
+  private static final double MIN_SHARE = 1e-3;
+
+  private static final long MIN_MENTIONS = 250;
+
+  private NewSourceDetector() {}
+
+  /** Tallies a new mention. */
+  public static void count(long handle, Mention mention, Model model, Counters tally) {
+    if (Hashes.of(handle, ONE_IN) % ONE_IN == 0) {
+      int kind = model.kindOf(mention);
+      if (kind != Model.MAIN_SOURCE) {
+        tally.add(ARRIVED + kind, ONE_IN);
+      }
+      if (!model.sources().hasSeen(mention)) {
+        tally.add(ARRIVED + UNSEEN, ONE_IN);
+      }
+    }
+  }
+
+  /** Adds an epoch's tally, of so many new mentions, to what has arrived since the fit. */
+  public static ModelRef add(ModelRef fitted, Counters tally, long added, ModelStore models) {
+    Map<Integer, Long> all = new TreeMap<>(fitted.arrived());
+    tally
+        .sums()
+        .forEach(
+            (name, count) -> {
+              if (name.startsWith(ARRIVED)) {
+                all.merge(Integer.valueOf(name.substring(ARRIVED.length())), count, Long::sum);
+              }
+            });
+    double unseen = USUALLY_UNSEEN + models.load(fitted.address()).sources().unseenShare();
+    all.computeIfPresent(UNSEEN, (kind, sum) -> sum - Math.round(unseen * added));
+    all.computeIfPresent(
+        Model.UNFAMILIAR, (kind, sum) -> sum - Math.round(USUALLY_UNFAMILIAR * added));
+    all.values().removeIf(sum -> sum <= 0);
+    return fitted.withArrived(all);
+  }
+
+  /** Whether notably many mentions cannot be of any source that the model knows. */
+  public static boolean hasUnfamiliar(ModelRef fitted, long mentions) {
+    return isNotable(fitted.arrived().getOrDefault(Model.UNFAMILIAR, 0L), mentions);
+  }
+
+  /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
+  public static boolean callsForFit(ModelRef fitted, ModelStore models, long mentions) {
+    return fitted.arrived().entrySet().stream()
+        .filter(kind -> isNotable(kind.getValue(), mentions))
+        .anyMatch(
+            kind ->
+                kind.getKey() <= Model.UNFAMILIAR
+                    || kind.getValue() >= models.load(fitted.address()).fittedOf(kind.getKey()));
+  }
+
+  private static boolean isNotable(long arrived, long mentions) {
+    return arrived >= Math.max(MIN_MENTIONS, MIN_SHARE * mentions);
+  }
+}

@@ -1,0 +1,71 @@
+package coref.inference.stages.fitting;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * The few mentions of one value that have the lowest hashes, each with its bearer: a bottom-k
+ * sketch. It depends on the set of mentions alone, so a mention that is sent again changes nothing.
+ * Its highest hash tells how many mentions there are, and its repeats how many bearers.
+ */
+final class ValueSketch {
+  private static final int SIZE = 16;
+
+  /**
+   * A value is shared if its sample has so many bearers. One entity that has its usual bearer on
+   * 70% of its mentions, and a new one on each other mention, passes for that once in 4,000 times.
+   */
+  private static final int MIN_DISTINCT = 12;
+
+  private static final int RANK_BITS = 32;
+  private static final int BEARER_BITS = 16;
+  private static final int ENTRY_BYTES = (RANK_BITS + BEARER_BITS) / Byte.SIZE;
+
+  /** Those of a full sample. */
+  static final int MAX_BYTES = SIZE * ENTRY_BYTES;
+
+  /** Ascending. Each is a mention's rank above its bearer. */
+  private final LongArrayList entries = new LongArrayList(1);
+
+  /** Both are hashes. */
+  void add(long mention, long bearer) {
+    add(mention >>> (Long.SIZE - RANK_BITS) << BEARER_BITS | bearer >>> (Long.SIZE - BEARER_BITS));
+  }
+
+  private void add(long entry) {
+    int place = ~Arrays.binarySearch(entries.elements(), 0, entries.size(), entry);
+    if (place >= 0 && place < SIZE) {
+      entries.add(place, entry);
+      entries.size(Math.min(SIZE, entries.size()));
+    }
+  }
+
+  /** Adds what {@link #toBytes} wrote. */
+  void addAll(byte[] bytes) {
+    long[] read = new long[bytes.length / ENTRY_BYTES];
+    new ByteReader(bytes).fixeds(read, ENTRY_BYTES);
+    Arrays.stream(read).forEach(this::add);
+  }
+
+  byte[] toBytes() {
+    ByteWriter out = new ByteWriter(entries.size() * ENTRY_BYTES + Long.BYTES);
+    entries.forEach(entry -> out.fixed(entry, ENTRY_BYTES));
+    return out.toBytes();
+  }
+
+  /** About how many mentions were added. */
+  double mentions() {
+    return entries.size() < SIZE
+        ? entries.size()
+        : (SIZE - 1.0) * (1L << RANK_BITS) / ((entries.getLong(SIZE - 1) >>> BEARER_BITS) + 1);
+  }
+
+  /** Whether there are many mentions, and no few bearers account for them. */
+  boolean isShared() {
+    return entries.size() == SIZE
+        && entries.longStream().map(entry -> entry & ((1 << BEARER_BITS) - 1)).distinct().count()
+            >= MIN_DISTINCT;
+  }
+}

@@ -1,0 +1,124 @@
+package coref.inference.stages.idle;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.idle.ScoreBlocksStage.BlockMember;
+import coref.inference.subentities.MoveUnit;
+import coref.model.Model;
+import coref.model.codec.ByteReader;
+import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The map side of a self-join on one slice of the blocking keys. Every entity that holds such a key
+ * sends the key's shard one of its parts that holds it, drawn anew in each pass.
+ *
+ * <p>The holders of a key that would overload that shard are divided by a min-hash of their values.
+ * So the more alike two of them are, the likelier they meet, and each pass is another chance. If
+ * that is not enough they are divided at random.
+ */
+record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage {
+  /** The bits of a short key that do not decide its shard, so that all shards share each slice. */
+  private static final long SLICED = (1L << 23) - 1;
+
+  /** A larger sealed part sends no summary, which it would repeat for each of hundreds of keys. */
+  private static final int MAX_SUMMARIZED = 32;
+
+  /** The holders of one key may take this fraction of the receiving task's memory. */
+  private static final int KEYS_IN_A_TASK = 32;
+
+  /** For a holder in a list, besides its summary. */
+  private static final int HOLDER_BYTES = 48;
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    Model model = context.model();
+    List<BlockMember> holders = new ArrayList<>();
+    shard.scan(
+        context.tables().entities(),
+        (id, row) -> {
+          IdleSearch.checkInterrupted();
+          collect(context.entity(id, row, model), holders, mail);
+          return true;
+        });
+    long hot = 1 + context.settings().taskBytes() / KEYS_IN_A_TASK / shard.sharding().shards();
+    long[] addresses = holders.stream().mapToLong(BlockMember::key).toArray();
+    Long2LongMap bytes = bytesByAddress(holders, addresses);
+    for (int i = 0; i < addresses.length; i++) {
+      if (bytes.get(addresses[i]) > hot && holders.get(i).isSummarized()) {
+        addresses[i] = byMinHash(holders.get(i), model);
+      }
+    }
+    bytes = bytesByAddress(holders, addresses);
+    for (int i = 0; i < addresses.length; i++) {
+      long pieces = Long.highestOneBit(1 + 2 * (bytes.get(addresses[i]) / hot));
+      long piece = context.seed(holders.get(i).entity()) & (pieces - 1);
+      long address = piece == 0 ? addresses[i] : Hashes.of(addresses[i], piece);
+      holders.get(i).send(Sharding.key(address), mail);
+    }
+  }
+
+  private static Long2LongMap bytesByAddress(List<BlockMember> holders, long[] addresses) {
+    Long2LongOpenHashMap bytes = new Long2LongOpenHashMap(addresses.length);
+    for (int i = 0; i < addresses.length; i++) {
+      bytes.addTo(addresses[i], HOLDER_BYTES + holders.get(i).summary().length);
+    }
+    return bytes;
+  }
+
+  private void collect(StoredEntity entity, List<BlockMember> holders, Exchange mail) {
+    List<MoveUnit> parts = entity.parts();
+    LongSet taken = new LongOpenHashSet(4);
+    int first = Math.floorMod(context.seed(entity.id()), parts.size());
+    for (int i = 0; i < parts.size(); i++) {
+      MoveUnit part = parts.get((first + i) % parts.size());
+      byte[] summary = null;
+      for (long key : keysOf(part)) {
+        if (isInSlice(key) && taken.add(key)) {
+          if (summary == null) {
+            summary = part.size() > MAX_SUMMARIZED ? new byte[0] : MoveUnit.pack(part.summary());
+            mail.budget().reserve(summary.length);
+          }
+          mail.budget().reserve(HOLDER_BYTES);
+          holders.add(new BlockMember(key, entity.id(), entity.size(), summary));
+        }
+      }
+    }
+  }
+
+  private static long[] keysOf(MoveUnit part) {
+    long[] listed = part.keys();
+    long[] coarse = part.size() > MAX_SUMMARIZED ? new long[0] : part.summary().coarseKeys();
+    long[] keys = Arrays.copyOf(listed, listed.length + coarse.length);
+    for (int i = 0; i < coarse.length; i++) {
+      keys[listed.length + i] = Sharding.shortKey(coarse[i]);
+    }
+    return keys;
+  }
+
+  private boolean isInSlice(long key) {
+    long place = key >>> Sharding.SHORT_KEY_ZEROS & SLICED;
+    return slice.first(SLICED) <= place && place <= slice.last(SLICED);
+  }
+
+  private long byMinHash(BlockMember holder, Model model) {
+    long seed = context.seed(holder.key());
+    long least = Long.MAX_VALUE;
+    for (int value : model.read(new ByteReader(holder.summary())).valueHashes()) {
+      least = Math.min(least, Hashes.of(seed, value));
+    }
+    return Hashes.of(seed, least);
+  }
+}

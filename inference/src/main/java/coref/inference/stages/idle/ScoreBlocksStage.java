@@ -1,0 +1,122 @@
+package coref.inference.stages.idle;
+
+import coref.inference.blocking.CandidatePairs;
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.MessageChannels;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The reduce side of the self-join that {@link ScanBlockingKeysStage} begins. It sees all holders
+ * of a key, where the key index lists only a few, and scores their parts against each other. Only
+ * the pairs that may gain become candidates.
+ */
+record ScoreBlocksStage(RoundContext context) implements Stage {
+  /** The rest of two entities may make up for what their two parts lose. */
+  private static final long SLACK = 6L * FixedPoint.NAT;
+
+  /** For one holder of one key. */
+  private static final int MAX_CANDIDATES = 2;
+
+  /** The smaller entity of a pair is the one that would travel. */
+  private static final Comparator<BlockMember> LARGEST_FIRST =
+      Comparator.comparingLong(BlockMember::size).reversed().thenComparingLong(BlockMember::entity);
+
+  /**
+   * An entity that holds a key.
+   *
+   * @param size of the whole entity
+   * @param summary of a part that holds the key; no bytes if that is large
+   */
+  record BlockMember(long key, long entity, long size, byte[] summary) {
+    void send(long address, Exchange mail) {
+      mail.post(MessageChannels.HOLDERS, address).key(key).key(entity).varint(size).bytes(summary);
+    }
+
+    static BlockMember read(ByteReader in) {
+      return new BlockMember(in.key(), in.key(), in.varint(), in.bytes());
+    }
+
+    boolean isSummarized() {
+      return summary.length > 0;
+    }
+  }
+
+  private record ScoredCandidate(long entity, long gain) {}
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    Model model = context.model();
+    mail.byKey(
+        MessageChannels.HOLDERS,
+        BlockMember::read,
+        (address, holders) -> {
+          if (holders.size() > 1) {
+            holders.sort(LARGEST_FIRST);
+            pairWithUnsummarized(holders, mail, tally);
+            holders.removeIf(holder -> !holder.isSummarized());
+            match(holders, context.seed(address), model, mail, tally);
+          }
+        });
+  }
+
+  /** Their summaries stayed at home, so each smaller holder tries one of them there. */
+  private void pairWithUnsummarized(List<BlockMember> holders, Exchange mail, Counters tally) {
+    LongArrayList large = new LongArrayList(0);
+    for (BlockMember holder : holders) {
+      if (!large.isEmpty()) {
+        int drawn = Math.floorMod(context.seed(holder.key ^ holder.entity), large.size());
+        // With the true count of holders it ranks below the candidates that have been scored.
+        new CandidatePairs(holder.key, holders.size(), new long[] {large.getLong(drawn)})
+            .send(holder.entity, mail);
+        tally.add(CounterNames.PAIRS, 1);
+      }
+      if (!holder.isSummarized()) {
+        large.add(holder.entity);
+      }
+    }
+  }
+
+  private static void match(
+      List<BlockMember> holders, long seed, Model model, Exchange mail, Counters tally) {
+    List<Summary> parts =
+        holders.stream().map(holder -> model.read(new ByteReader(holder.summary))).toList();
+    BlockValueIndex index = new BlockValueIndex(parts, seed);
+    for (int i = 1; i < holders.size(); i++) {
+      IdleSearch.checkInterrupted();
+      BlockMember holder = holders.get(i);
+      List<ScoredCandidate> scored = new ArrayList<>(0);
+      IntList similar = index.mostSimilarBefore(i);
+      for (int j = 0; j < similar.size(); j++) {
+        Summary other = parts.get(similar.getInt(j));
+        BlockMember host = holders.get(similar.getInt(j));
+        boolean whole = host.size == other.size() && holder.size == parts.get(i).size();
+        long floor = whole ? 1 : -SLACK;
+        long gain = other.gainAbove(parts.get(i), floor);
+        if (gain >= floor) {
+          scored.add(new ScoredCandidate(host.entity, gain));
+        }
+      }
+      if (!scored.isEmpty()) {
+        scored.sort(Comparator.comparingLong(ScoredCandidate::gain).reversed());
+        long[] hosts =
+            scored.stream().limit(MAX_CANDIDATES).mapToLong(ScoredCandidate::entity).toArray();
+        // A pair that has been scored ranks as if nobody else held its key.
+        new CandidatePairs(holder.key, 1, hosts).send(holder.entity, mail);
+        tally.add(CounterNames.PAIRS, hosts.length);
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package coref.inference.stages.rebuild;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.ReadMentionsStage;
+
+/**
+ * Stores the bodies of an export, without resolving them. The mentions have to come before their
+ * conflicts and superseded revisions.
+ */
+public record BodyImporter(Workers workers, InferenceSettings settings) {
+  public void mentions(MentionInput source) {
+    send(source);
+    workers.run(new AdmitMentionsStage(0));
+  }
+
+  public void conflicts(MentionInput source) {
+    send(source);
+    workers.run(new StoreBodiesStage(true));
+  }
+
+  public void superseded(MentionInput source) {
+    send(source);
+    workers.run(new StoreBodiesStage(false));
+  }
+
+  private void send(MentionInput source) {
+    new ReadMentionsStage(source, settings.taskBytes(), /* watch= */ null).runOn(workers);
+  }
+
+  /**
+   * Keeps bodies as what the export says that they are. {@link AdmitMentionsStage} would rank them
+   * again.
+   */
+  private record StoreBodiesStage(boolean conflicts) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
+      mail.each(
+          MessageChannels.MENTIONS,
+          (key, in) -> {
+            byte[] body = in.bytes();
+            long handle = lookup.handleOf(ShardLookup.idOf(body));
+            if (conflicts) {
+              AdmitMentionsStage.keepConflict(handle, body, shard, tally);
+            } else {
+              AdmitMentionsStage.keepSuperseded(handle, body, shard, tally);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package coref.inference.stages.rebuild;
+
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.KeyRange;
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.model.codec.ByteReader;
+import coref.model.mentions.Mention;
+
+/** Counts what the record holds. Ordinary epochs keep these counts by adding their changes. */
+record CountRecordStage(long retryRequests) implements Stage {
+  static final String SHARDS = "shards";
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    long[] mentions = {0};
+    long[] companies = {0};
+    shard.scan(
+        InferenceTables.MENTIONS,
+        (handle, row) -> {
+          mentions[0]++;
+          companies[0] += Mention.typeOf(new ByteReader(row)) == Mention.Type.COMPANY ? 1 : 0;
+          return true;
+        });
+    tally.add(SHARDS, 1);
+    tally.add(CounterNames.ADDED, mentions[0]);
+    tally.add(CounterNames.COMPANIES, companies[0]);
+    tally.add(CounterNames.CONFLICTS, count(shard, InferenceTables.CONFLICTS));
+    tally.add(UpdateQuarantineStage.MENTIONS, count(shard, InferenceTables.QUARANTINE));
+    QuarantineEntry.forEachPending(
+        shard, KeyRange.ALL, retryRequests, handle -> tally.add(UpdateQuarantineStage.PENDING, 1));
+    tally.add(CounterNames.RESTLESS, count(shard, InferenceTables.RESTLESS));
+  }
+
+  private static long count(RowReader shard, Table table) {
+    long[] rows = {0};
+    shard.scan(table, (key, row) -> ++rows[0] > 0);
+    return rows[0];
+  }
+}

@@ -1,0 +1,272 @@
+package coref.inference.stages.rebuild;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RoundContext;
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.QuarantineCounts;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.fitting.ModelFitter;
+import coref.inference.stages.refit.ClearGenerationStage;
+import coref.inference.stages.refit.RefitController.CorpusSize;
+import coref.inference.stages.refit.RescoreEntitiesStage;
+import coref.inference.stages.rounds.BlockingStage;
+import coref.model.Model;
+import coref.model.mentions.Mention;
+import java.io.Serializable;
+import java.util.concurrent.CancellationException;
+import java.util.function.Function;
+
+/**
+ * Makes the derived tables of inference anew from the record: the mentions, the entity id of each,
+ * and the decisions. No mention changes its entity. It reads no old summary or key, and needs no
+ * old model, so the record may come from another version of coref or from an export.
+ *
+ * <p>A mention that makes it fail is quarantined, and leaves its entity in the epoch that is built
+ * on the result.
+ *
+ * <p>The entities are built one slice at a time, each in a pass that is written to disk before the
+ * next begins. So memory follows the size of a slice, and not that of the corpus.
+ */
+public final class DerivedTableRebuild {
+  /** A pass that is still too large then holds one huge entity, which no halving makes smaller. */
+  private static final int MAX_HALVINGS = 5;
+
+  /**
+   * More unreadable mentions than both of these stop the rebuild. So many would lose their entity
+   * ids to a bug that is better mended first.
+   */
+  private static final long MAX_UNREADABLE = 100;
+
+  private static final double MAX_UNREADABLE_SHARE = 0.01;
+
+  /** Reads one mention as the stages of {@link PassExecutor#built} do, and throws if they would. */
+  public interface MentionCheck extends Serializable {
+    void read(Mention mention);
+  }
+
+  /** Runs stages on shards whose entities, pages and key index have been dropped. */
+  public interface PassExecutor {
+    /** Runs the stages, and stores what they wrote for the passes that follow. */
+    default <T> T run(Function<FusingWorkers, T> stages) {
+      return run(/* bounded= */ false, stages);
+    }
+
+    /**
+     * The same. If bounded, it throws {@link ShardOverflowException} and stores nothing when a task
+     * needs more than {@link InferenceSettings#taskBytes}.
+     */
+    <T> T run(boolean bounded, Function<FusingWorkers, T> stages);
+
+    /**
+     * Ends a pass that has built entities in this generation's tables. Its mentions are listed as
+     * new in {@link coref.inference.schema.InferenceTables#CHANGES}.
+     */
+    void built(FusingWorkers workers, ResolutionState resolution, Slice slice);
+
+    MentionCheck indexer();
+
+    /** Drops the derived tables that earlier passes have written. */
+    void startOver();
+  }
+
+  /** The record does not assign each of its mentions to an entity. */
+  public static final class IncompleteRecordException extends IllegalStateException {
+    private static final long serialVersionUID = 1L;
+
+    IncompleteRecordException(long mentions, long assigned) {
+      super("%d of the %d mentions have no entity id".formatted(mentions - assigned, mentions));
+    }
+  }
+
+  private final ModelStore models;
+  private final InferenceSettings settings;
+  private final PassExecutor passes;
+
+  /** Null until it has been chosen. */
+  private ModelRef fitted;
+
+  private long mentions;
+
+  public DerivedTableRebuild(ModelStore models, InferenceSettings settings, PassExecutor passes) {
+    this.models = models;
+    this.settings = settings;
+    this.passes = passes;
+  }
+
+  /**
+   * Returns the rebuilt resolution, whose counts are all taken from the record.
+   *
+   * @param previous says which generation holds the assignments
+   * @param model the one to score under, or null to fit one
+   */
+  public ResolutionState run(ResolutionState previous, Model model) {
+    for (long unreadable = 0; ; passes.startOver()) {
+      try {
+        return attempt(previous, model);
+      } catch (IncompleteRecordException | CancellationException e) {
+        throw e;
+      } catch (RuntimeException | StackOverflowError e) {
+        Counters found =
+            Thread.currentThread().isInterrupted() ? new Counters() : quarantineUnreadable();
+        if (found.get(QuarantineUnreadableStage.FOUND) == 0) {
+          throw e;
+        }
+        unreadable += found.get(QuarantineUnreadableStage.FOUND);
+        if (unreadable > Math.max(MAX_UNREADABLE, MAX_UNREADABLE_SHARE * mentions)) {
+          throw new IllegalStateException(
+              "%d mentions cannot be read, too many to quarantine. One is %s"
+                  .formatted(unreadable, new String(found.notes().get(0), UTF_8)),
+              e);
+        }
+      }
+    }
+  }
+
+  /** Reading every mention an extra time is dear, so it is done only after a failure. */
+  private Counters quarantineUnreadable() {
+    String address = fitted == null ? null : fitted.address();
+    Stage stage = new QuarantineUnreadableStage(models, address, passes.indexer());
+    return passes.run(workers -> workers.run(stage));
+  }
+
+  private ResolutionState attempt(ResolutionState previous, Model model) {
+    int generation = 1 - previous.generation();
+    long retryRequests = previous.quarantine().retryRequests();
+    Counters counts = passes.run(workers -> count(workers, generation, retryRequests));
+    CorpusSize size =
+        new CorpusSize(counts.get(CounterNames.ADDED), counts.get(CounterNames.COMPANIES));
+    mentions = size.mentions();
+    if (mentions == 0) {
+      return ResolutionState.EMPTY;
+    }
+    if (fitted == null) {
+      fitted = passes.run(workers -> choose(workers, previous, model, size));
+    }
+    RefitProgress refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
+    RoundContext context =
+        new RoundContext(
+            previous.epoch() + 1,
+            0,
+            settings,
+            models,
+            fitted.address(),
+            generation,
+            RoundContext.BlockingMode.RESCORING);
+    ResolutionState empty =
+        resolution(context, fitted, refit, counts, new Counters(), retryRequests);
+    Counters built = buildSlices(context, empty, counts.get(CountRecordStage.SHARDS));
+    if (built.get(SummarizeForRebuildStage.SUMMARIZED) != size.mentions()) {
+      throw new IncompleteRecordException(
+          size.mentions(), built.get(SummarizeForRebuildStage.SUMMARIZED));
+    }
+    passes.run(workers -> workers.run(new ClearGenerationStage(previous.generation())));
+    return resolution(context, fitted, refit, counts, built, retryRequests);
+  }
+
+  private static Counters count(Workers workers, int generation, long retryRequests) {
+    Counters counts =
+        workers.run(new ClearGenerationStage(generation).then(new CountRecordStage(retryRequests)));
+    counts.add(DecisionStages.rebuild(workers));
+    return counts;
+  }
+
+  /** A model that is given counts as tried on this corpus, so that no refit follows by itself. */
+  private ModelRef choose(Workers workers, ResolutionState previous, Model given, CorpusSize size) {
+    if (given != null
+        && previous.model() != null
+        && given.version().equals(previous.model().version())) {
+      return previous.model();
+    }
+    Model model =
+        given == null ? ModelFitter.fit(ModelFitter.survey(workers, new Counters())) : given;
+    return new ModelRef(
+        model.version(),
+        models.save(model),
+        size.mentions(),
+        size.companies(),
+        Math.min(model.corpusSize(), size.mentions()));
+  }
+
+  /**
+   * What a refit had rescored is gone with the other derived tables. The model that it has replaced
+   * may be lost too, so that one is let go: its common values are found again when they are used.
+   */
+  private static RefitProgress restarted(RefitProgress refit) {
+    if (refit == null) {
+      return null;
+    }
+    return refit.phase() == RefitPhase.RESCORING
+        ? new RefitProgress(RefitPhase.FITTING, null, null, 0)
+        : new RefitProgress(refit.phase(), null, refit.slice(), 0);
+  }
+
+  private Counters buildSlices(RoundContext context, ResolutionState resolution, long shards) {
+    long perSlice = settings.sliceMentions() * shards;
+    int slices = Math.toIntExact((resolution.mentions() + perSlice - 1) / perSlice);
+    Counters total = new Counters();
+    for (Slice slice = new Slice(0, slices); slice != null; slice = slice.next()) {
+      SummarizeForRebuildStage next =
+          new SummarizeForRebuildStage(context, slice, new long[(int) shards], 0);
+      while (next != null) {
+        SummarizeForRebuildStage step = next;
+        try {
+          Counters tally =
+              passes.run(
+                  step.halvings() < MAX_HALVINGS, workers -> build(workers, step, resolution));
+          tally.sums().forEach(total::add);
+          next = step.remainder(tally);
+        } catch (ShardOverflowException e) {
+          next = step.halved();
+        }
+      }
+    }
+    return total;
+  }
+
+  private Counters build(
+      FusingWorkers workers, SummarizeForRebuildStage step, ResolutionState resolution) {
+    Counters tally = workers.run(step);
+    tally.add(workers.run(new RescoreEntitiesStage(step.context())));
+    workers.defer(new BlockingStage(step.context(), false));
+    passes.built(workers, resolution, step.slice());
+    return tally;
+  }
+
+  private static ResolutionState resolution(
+      RoundContext context,
+      ModelRef model,
+      RefitProgress refit,
+      Counters counts,
+      Counters built,
+      long retryRequests) {
+    return new ResolutionState(
+        context.epoch(),
+        counts.get(CounterNames.ADDED),
+        built.get(RescoreEntitiesStage.CREATED),
+        built.get(CounterNames.GAIN),
+        counts.get(CounterNames.CONFLICTS),
+        model,
+        context.generation(),
+        counts.get(CounterNames.RESTLESS),
+        refit,
+        counts.get(CounterNames.ADDED),
+        counts.get(CounterNames.COMPANIES),
+        counts.get(DecisionStages.STANDING),
+        counts.get(DecisionStages.CONTRADICTED),
+        UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts));
+  }
+}

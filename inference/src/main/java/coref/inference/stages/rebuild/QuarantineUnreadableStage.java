@@ -1,0 +1,60 @@
+package coref.inference.stages.rebuild;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.model.Model;
+import coref.model.mentions.Mention;
+
+/**
+ * Tries every stored mention by itself after a {@link DerivedTableRebuild} has failed, and
+ * quarantines those that cannot be read. They stay in their entities as placeholders until the
+ * epoch's first pass, in which {@link UpdateQuarantineStage} takes them out like any revised
+ * mention. Each shard notes the first that it finds.
+ *
+ * @param modelAddress null if the fit has failed
+ */
+record QuarantineUnreadableStage(
+    ModelStore models, String modelAddress, DerivedTableRebuild.MentionCheck indexer)
+    implements Stage {
+  static final String FOUND = "unreadable";
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    Model model = modelAddress == null ? null : models.load(modelAddress);
+    shard.scan(
+        InferenceTables.MENTIONS,
+        (handle, row) -> {
+          if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
+            try {
+              Mention mention = ShardLookup.mentionOf(row);
+              UpdateQuarantineStage.read(mention, model);
+              indexer.read(mention);
+            } catch (RuntimeException | StackOverflowError e) {
+              quarantine(handle, ShardLookup.idOf(row), e.toString(), shard, tally);
+            }
+          }
+          return true;
+        });
+  }
+
+  private static void quarantine(
+      long handle, String id, String error, Shard shard, Counters tally) {
+    shard.put(
+        InferenceTables.QUARANTINE,
+        handle,
+        new QuarantineEntry(QuarantineEntry.NOT_ALONE, error).toRow());
+    if (tally.get(FOUND) == 0) {
+      tally.note("\"%s\": %s".formatted(id, error).getBytes(UTF_8));
+    }
+    tally.add(FOUND, 1);
+  }
+}

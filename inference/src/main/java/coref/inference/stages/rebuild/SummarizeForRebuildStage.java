@@ -1,0 +1,104 @@
+package coref.inference.stages.rebuild;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.updates.SummaryCombiner;
+import coref.model.Model;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import java.util.Arrays;
+
+/**
+ * Summarizes the mentions of one slice of the entities, and sends them to {@link
+ * coref.inference.stages.refit.RescoreEntitiesStage}. Slices go by entity, so that most entities
+ * are written once. A slice that holds a very large entity or very long mentions is cut short, and
+ * its remainder is taken in further passes.
+ *
+ * @param context of the generation that is being filled. The other has the assignments
+ * @param from for each shard, the first handle to look at, or {@link EntityIds#NONE} if it has
+ *     finished
+ * @param halvings how often a pass of this slice has needed too much memory
+ */
+record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, int halvings)
+    implements Stage {
+  static final String SUMMARIZED = "summarized";
+
+  /** Slices differ in size by chance, and that alone should not cost another pass. */
+  private static final double SLACK = 1.25;
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    long start = from[shard.index()];
+    long next = start == EntityIds.NONE ? EntityIds.NONE : summarize(start, shard, mail, tally);
+    tally.note(new ByteWriter().fixed64(next).toBytes());
+  }
+
+  /** Returns the first handle that was left for another pass, or {@link EntityIds#NONE}. */
+  private long summarize(long start, Shard shard, Exchange mail, Counters tally) {
+    Model model = context.model();
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    SummaryCombiner bundles = new SummaryCombiner(context, shard, mail);
+    long maxMentions = Math.max(1, (long) (SLACK * context.settings().sliceMentions()) >> halvings);
+    long maxBytes = Math.max(1, context.settings().textBytes() >> halvings);
+    long first = slice.first(Long.MAX_VALUE);
+    long last = slice.last(Long.MAX_VALUE);
+    long[] mentions = {0};
+    long[] bytes = {0};
+    long[] next = {EntityIds.NONE};
+    shard.scan(
+        InferenceTables.of(1 - context.generation()).assignments(),
+        start,
+        Long.MAX_VALUE,
+        (handle, row) -> {
+          long entity = Assignment.fromRow(row).entity();
+          long turn = Sharding.key(Hashes.of(entity, 0));
+          byte[] body =
+              turn < first || turn > last ? null : shard.get(InferenceTables.MENTIONS, handle);
+          if (body == null) {
+            return true;
+          }
+          if (mentions[0] >= maxMentions || bytes[0] >= maxBytes) {
+            next[0] = handle;
+            return false;
+          }
+          mentions[0]++;
+          bytes[0] += body.length;
+          shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
+          bundles.add(
+              entity,
+              handle,
+              model.summarize(lookup.evidence(handle)).tie(MentionConstraints.now(shard, handle)));
+          return true;
+        });
+    bundles.flush();
+    tally.add(SUMMARIZED, mentions[0]);
+    return next[0];
+  }
+
+  /**
+   * The stage that takes up what this one has left of the slice, or null if it has left nothing.
+   */
+  SummarizeForRebuildStage remainder(Counters tally) {
+    long[] next = tally.notes().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
+    return Arrays.stream(next).allMatch(handle -> handle == EntityIds.NONE)
+        ? null
+        : new SummarizeForRebuildStage(context, slice, next, halvings);
+  }
+
+  /** The same stage, taking half as much. */
+  SummarizeForRebuildStage halved() {
+    return new SummarizeForRebuildStage(context, slice, from, halvings + 1);
+  }
+}

@@ -1,0 +1,383 @@
+package coref.inference.stages.refit;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RefitDiskSpace;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.CollectTrainingSampleStage;
+import coref.inference.stages.fitting.DetectCommonValuesStage;
+import coref.inference.stages.fitting.ModelFitter;
+import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.fitting.RefitTrial;
+import coref.inference.stages.rounds.BlockingStage;
+import coref.model.CommonValues;
+import coref.model.Model;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
+import coref.model.mentions.Mention;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the model fit for the corpus, without stopping the epochs.
+ *
+ * <p>A refit has three phases. The model is fitted on a sample, beside the epochs. Each epoch then
+ * rescores one slice of the corpus into the other generation's tables, and the last one switches to
+ * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
+ * tiny, or that this epoch has more than doubled, goes through all of it at once.
+ *
+ * <p>Rescoring is dear, so a load avoids it. A bulk load's model is fitted to all of its mentions
+ * while they are in the log. That of another load is made for a larger corpus than it has seen. At
+ * the end of the load it stays, if its size is about right and no new one beats it in a {@link
+ * RefitTrial}.
+ */
+public final class RefitController {
+  /**
+   * The growth since the fit that calls for another, at the next lull in ingest. A refit costs most
+   * of what resolving the corpus again would, and a model that is 16 times too small loses up to
+   * 0.009 of F1.
+   */
+  private static final int GROWTH = 8;
+
+  /** With this much, it does not wait for a lull. */
+  private static final int GROWTH_WHILE_BUSY = 32;
+
+  /** A model that is so many times too large loses about 0.002 of F1. */
+  private static final int MAX_OVERSIZE = 3;
+
+  /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
+  private static final long YOUNG = 50_000;
+
+  private static final long TINY = 10_000;
+
+  /** An epoch that adds no more than this share of the corpus is no part of a load. */
+  private static final double LULL = 0.01;
+
+  private static final int QUIET_EPOCHS = 2;
+
+  private static final RefitProgress TRYING = new RefitProgress(RefitPhase.TRYING, null, null, 0);
+  private static final RefitProgress FITTING = new RefitProgress(RefitPhase.FITTING, null, null, 0);
+
+  private final ModelStore models;
+  private final InferenceSettings settings;
+
+  /** Lost with the distributor, whose successor fits again. */
+  private CompletableFuture<RefitTrial> fitting;
+
+  /** The corpus that it sees. */
+  private CorpusSize surveyed;
+
+  private long surveyedBytes;
+
+  /** A corpus's mentions, and how many of them are of companies. */
+  public record CorpusSize(long mentions, long companies) {
+    /** A type with less than this share is no reason to rescore all the rest. */
+    private static final double NOTABLE = 0.01;
+
+    /** Each type has weights of its own, and one may begin to come long after the other. */
+    boolean hasGrown(int times, ModelRef model) {
+      return mentions >= times * model.corpusSize()
+          || hasGrown(times, model.companies(), companies)
+          || hasGrown(times, model.corpusSize() - model.companies(), mentions - companies);
+    }
+
+    private boolean hasGrown(int times, long then, long now) {
+      return now >= times * then && now >= NOTABLE * mentions;
+    }
+  }
+
+  /** The model in use, its tables, the score under it, and the refit under way or null. */
+  public record ModelState(ModelRef model, int generation, long score, RefitProgress refit) {
+    ModelState with(RefitProgress refit) {
+      return new ModelState(model, generation, score, refit);
+    }
+
+    boolean is(RefitPhase phase) {
+      return refit != null && refit.phase() == phase;
+    }
+
+    boolean isFitting() {
+      return is(RefitPhase.TRYING) || is(RefitPhase.FITTING);
+    }
+  }
+
+  public RefitController(ModelStore models, InferenceSettings settings) {
+    this.models = models;
+    this.settings = settings;
+  }
+
+  public ModelRef save(Model model, CorpusSize size) {
+    return new ModelRef(
+        model.version(), models.save(model), size.mentions, size.companies, model.corpusSize());
+  }
+
+  /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */
+  public static boolean isCheap(ResolutionState previous, long mentions) {
+    return previous.mentions() <= Math.max(TINY, mentions / 2);
+  }
+
+  /**
+   * The entities to review in this pass, or null. A refit that was made at once is reviewed at
+   * once: its single slice would hold all that later passes add.
+   */
+  public Slice review(ModelState state, boolean refittedAtOnce) {
+    boolean now = refittedAtOnce || models.roomForRefit() == RefitDiskSpace.ENOUGH;
+    return now && state.is(RefitPhase.REVIEWING) ? state.refit.slice() : null;
+  }
+
+  /** The state once the search has reviewed a slice. */
+  public static ModelState reviewed(ModelState state, Slice slice) {
+    return state.with(
+        slice.next() == null
+            ? null
+            : new RefitProgress(RefitPhase.REVIEWING, null, slice.next(), 0));
+  }
+
+  /** Runs after the epoch's mentions are admitted, and before they are resolved. */
+  public ModelState beforeSearch(
+      Workers workers,
+      ResolutionState previous,
+      ModelState state,
+      CorpusSize size,
+      boolean requested,
+      MentionInput source) {
+    if (state.model == null) {
+      return new ModelState(fit(workers, source, size, CommonValues.NONE), 0, 0, null);
+    }
+    boolean due =
+        source.beginsLoad()
+            || (isCheap(previous, size.mentions)
+                && (requested || isOutgrown(state.model, previous, size)));
+    if (!due || !models.mayRefitAtOnce()) {
+      return state;
+    }
+    giveUp(workers, state);
+    CommonValues common = models.load(state.model.address()).commonValues();
+    ModelRef model = fit(workers, source, size, common);
+    RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
+    return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
+  }
+
+  /**
+   * Adds values that have turned common to the model in use. A model that has just taken over also
+   * gets those that its predecessor was given while the corpus was being rescored.
+   */
+  public ModelState amend(ModelState state, Map<Long, Long> reported) {
+    ModelRef predecessor = state.is(RefitPhase.REVIEWING) ? state.refit.model() : null;
+    if (reported.isEmpty() && predecessor == null) {
+      return state;
+    }
+    ModelRef old = state.model;
+    Model model = models.load(old.address()).with(CommonValues.NONE.with(reported));
+    RefitProgress refit = state.refit;
+    if (predecessor != null) {
+      model = model.with(models.load(predecessor.address()).commonValues());
+      refit = new RefitProgress(RefitPhase.REVIEWING, null, refit.slice(), 0);
+    }
+    ModelRef amended =
+        model.version().equals(old.version())
+            ? old
+            : new ModelRef(
+                model.version(),
+                models.save(model),
+                old.corpusSize(),
+                old.companies(),
+                old.madeFor(),
+                old.arrived());
+    return new ModelState(amended, state.generation, state.score, refit);
+  }
+
+  /** Runs after the search: takes a refit one step on, and begins one if it is due. */
+  public ModelState afterSearch(
+      Workers workers,
+      ResolutionState previous,
+      ModelState state,
+      CorpusSize size,
+      boolean requested) {
+    long added = size.mentions - previous.mentions();
+    if (requested && !state.is(RefitPhase.RESCORING)) {
+      state = state.with(FITTING);
+    } else if (size.hasGrown(GROWTH_WHILE_BUSY, state.model)
+        && !state.is(RefitPhase.RESCORING)
+        && !state.isFitting()) {
+      state = state.with(TRYING);
+    } else if (state.is(RefitPhase.DUE)
+        || (state.refit == null
+            && (isOversized(state.model, size)
+                || isOutgrown(state.model, previous, size)
+                || NewSourceDetector.callsForFit(state.model, models, size.mentions)))) {
+      state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
+    }
+    RefitDiskSpace room = models.roomForRefit();
+    if (room == RefitDiskSpace.NONE && state.refit != null && state.refit.needsRoom()) {
+      return giveUp(workers, state);
+    }
+    boolean advancing = room == RefitDiskSpace.ENOUGH;
+    if (state.is(RefitPhase.TRYING) && hasFitted(workers, state, size, added)) {
+      state = judge(state);
+    }
+    if (advancing && state.is(RefitPhase.FITTING) && hasFitted(workers, state, size, added)) {
+      Slice first = new Slice(0, slices(size, workers.sharding().shards()));
+      Model model = takeTrial().model().with(DetectCommonValuesStage.underrated(workers));
+      state = state.with(new RefitProgress(RefitPhase.RESCORING, save(model, surveyed), first, 0));
+    }
+    return state.is(RefitPhase.RESCORING)
+        ? rescore(workers, state, previous.epoch() + 1, true, advancing)
+        : state;
+  }
+
+  /** So many that none has too many mentions for a shard, or too many bytes. */
+  private int slices(CorpusSize size, int shards) {
+    long perSlice = settings.sliceMentions() * shards;
+    long byCount = (size.mentions + perSlice - 1) / perSlice;
+    long byBytes = 1 + surveyedBytes / shards / settings.textBytes();
+    return Math.toIntExact(Math.max(byCount, byBytes));
+  }
+
+  /** Takes the place of {@link #afterSearch}: the refit stands still, or is given up. */
+  public ModelState duringRecovery(
+      Workers workers, ModelState state, CorpusSize size, long epoch, RecoveryPass recovery) {
+    if (recovery.action() == RecoveryPass.RecoveryAction.ABANDON_REFIT) {
+      // The model counts as tried on this corpus, or the same refit would be due again at once.
+      ModelRef old = state.model;
+      ModelRef tried =
+          new ModelRef(
+              old.version(),
+              old.address(),
+              size.mentions,
+              size.companies,
+              Math.min(old.madeFor(), size.mentions));
+      return giveUp(workers, new ModelState(tried, state.generation, state.score, state.refit));
+    }
+    return standStill(workers, state, epoch);
+  }
+
+  /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
+  public ModelState standStill(Workers workers, ModelState state, long epoch) {
+    return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
+  }
+
+  private ModelState giveUp(Workers workers, ModelState state) {
+    fitting = null;
+    if (state.is(RefitPhase.RESCORING)) {
+      workers.run(new ClearGenerationStage(1 - state.generation));
+    }
+    return state.with(null);
+  }
+
+  /** Fits to a whole bulk load, or else to the stored mentions, for the corpus that is expected. */
+  private ModelRef fit(
+      Workers workers, MentionInput source, CorpusSize stored, CommonValues common) {
+    MentionInput unread = source.namePass() == null ? null : source.namePass().unread();
+    if (unread != null) {
+      TrainingSampleBySource sample = ModelFitter.survey(workers, unread);
+      CorpusSize whole =
+          new CorpusSize(
+              sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
+              sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
+      return save(ModelFitter.fit(sample).with(common), whole);
+    }
+    TrainingSampleBySource sample = ModelFitter.survey(workers, new Counters());
+    double ahead = Math.max(1, (double) source.expectedCorpus() / stored.mentions);
+    sample.samples().forEach(own -> own.extrapolate(ahead));
+    return save(ModelFitter.fit(sample).with(common), stored);
+  }
+
+  private static boolean isOversized(ModelRef model, CorpusSize size) {
+    return model.madeFor() > MAX_OVERSIZE * size.mentions;
+  }
+
+  private static boolean isOutgrown(ModelRef model, ResolutionState previous, CorpusSize size) {
+    // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
+    boolean loaded = 4 * size.mentions >= 5 * previous.mentionsWhenSettled();
+    int growth = model.corpusSize() < YOUNG ? 2 : loaded ? GROWTH / 2 : GROWTH;
+    return size.hasGrown(growth, model);
+  }
+
+  /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
+  private static RefitProgress awaitLull(RefitProgress due, boolean quiet) {
+    Slice lull = new Slice(0, QUIET_EPOCHS);
+    if (quiet) {
+      lull = (due == null ? lull : due.slice()).next();
+    }
+    return lull == null ? TRYING : new RefitProgress(RefitPhase.DUE, null, lull, 0);
+  }
+
+  /** Begins the fit if need be. An epoch that has added nothing can afford to wait for it. */
+  private boolean hasFitted(Workers workers, ModelState state, CorpusSize size, long added) {
+    if (fitting == null) {
+      Model old = models.load(state.model.address());
+      Counters survey = new Counters();
+      TrainingSampleBySource sample = ModelFitter.survey(workers, survey);
+      surveyed = size;
+      surveyedBytes = survey.get(CollectTrainingSampleStage.BYTES);
+      fitting = CompletableFuture.supplyAsync(() -> RefitTrial.of(old, sample));
+    }
+    return added == 0 || fitting.isDone();
+  }
+
+  /** Forgets the fit even if it has failed, so that the next attempt makes another. */
+  private RefitTrial takeTrial() {
+    CompletableFuture<RefitTrial> fitted = fitting;
+    fitting = null;
+    return fitted.join();
+  }
+
+  /** Either way the old model counts as tried, so that a refit without room is not begun daily. */
+  private ModelState judge(ModelState state) {
+    RefitTrial trial = takeTrial();
+    ModelRef old = state.model;
+    boolean ofItsSize = !isOversized(old, surveyed) && surveyed.mentions < GROWTH * old.madeFor();
+    // The trial would average a new source's errors away, if the fit could not tell it apart.
+    boolean stays =
+        ofItsSize
+            && !trial.isWorthRescoring((double) surveyed.mentions / old.corpusSize())
+            && !NewSourceDetector.hasUnfamiliar(old, surveyed.mentions);
+    fitting = stays ? null : CompletableFuture.completedFuture(trial);
+    ModelRef tried =
+        new ModelRef(
+            old.version(), old.address(), surveyed.mentions, surveyed.companies, old.madeFor());
+    return new ModelState(tried, state.generation, state.score, stays ? null : FITTING);
+  }
+
+  /** Unless it is advancing, it only keeps the earlier slices up to date. */
+  private ModelState rescore(
+      Workers workers, ModelState state, long epoch, boolean dispatched, boolean advancing) {
+    RefitProgress refit = state.refit;
+    int other = 1 - state.generation;
+    RoundContext context =
+        new RoundContext(
+            epoch,
+            0,
+            settings,
+            models,
+            refit.model().address(),
+            other,
+            RoundContext.BlockingMode.RESCORING);
+    workers.run(new SummarizeForRefitStage(context, refit.slice(), dispatched, advancing));
+    long score =
+        refit.score() + workers.run(new RescoreEntitiesStage(context)).get(CounterNames.GAIN);
+    workers.run(new BlockingStage(context, false));
+    Slice next = advancing ? refit.slice().next() : refit.slice();
+    if (next != null) {
+      return state.with(new RefitProgress(RefitPhase.RESCORING, refit.model(), next, score));
+    }
+    workers.run(new ClearGenerationStage(state.generation));
+    Slice first = new Slice(0, refit.slice().of());
+    return new ModelState(
+        refit.model(),
+        other,
+        score,
+        new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0));
+  }
+}

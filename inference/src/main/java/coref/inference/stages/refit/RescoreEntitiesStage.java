@@ -1,0 +1,44 @@
+package coref.inference.stages.refit;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.MessageChannels;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.inference.superentities.SuperEntity;
+import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.SummaryRevision;
+import java.util.List;
+
+/**
+ * Builds the entities that {@link SummarizeForRefitStage} describes, and tallies their score.
+ * Nothing is moved.
+ */
+public record RescoreEntitiesStage(RoundContext context) implements Stage {
+  /** How many of the entities had no row yet. */
+  public static final String CREATED = "created";
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
+    mail.byKey(
+        MessageChannels.REVISIONS,
+        SummaryRevision::read,
+        (id, revisions) -> {
+          StoredEntity stored = owner.load(id);
+          StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
+          tally.add(CREATED, stored == null ? 1 : 0);
+          owner.discount(entity);
+          List<MoveUnit> parts = SummaryRevision.remaining(entity, revisions, owner.model(), mail);
+          parts.addAll(SummaryRevision.placed(entity, revisions, owner.model(), mail));
+          List<UnpackedEntity> start =
+              parts.isEmpty() ? List.of() : List.of(UnpackedEntity.of(parts, owner.model()));
+          owner.keep(new SuperEntity(id, List.of(entity), start, true, SuperEntityWorker.NO_KEYS));
+        });
+    owner.report(tally);
+  }
+}

@@ -1,0 +1,81 @@
+package coref.inference.stages.refit;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.updates.SummaryCombiner;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+
+/**
+ * Summarizes mentions under a new model, for the same entities in the other generation's tables:
+ * those of one more slice, and those of earlier slices that this epoch changed. After the last
+ * slice the two generations hold the same partition, under the same ids.
+ *
+ * <p>Slices go by entity, so that a small one is built once, and by page within a large one, so
+ * that an epoch takes its share of a giant and no more.
+ *
+ * @param context of the generation that is being filled
+ * @param dispatched whether the epoch's revisions have reached their entities yet
+ * @param advancing whether the slice is taken, or left for a later epoch
+ */
+record SummarizeForRefitStage(
+    RoundContext context, Slice slice, boolean dispatched, boolean advancing) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    Model model = context.model();
+    ShardLookup live = new ShardLookup(shard, InferenceTables.of(1 - context.generation()));
+    ShardLookup mirror = new ShardLookup(shard, context.tables());
+    SummaryCombiner bundles = new SummaryCombiner(context, shard, mail);
+    long first = slice.first(Long.MAX_VALUE);
+    long last = advancing ? slice.last(Long.MAX_VALUE) : first - 1;
+    shard.scan(
+        live.tables().assignments(),
+        (handle, row) -> {
+          Assignment assignment = Assignment.fromRow(row);
+          long turn = turn(assignment);
+          if (turn > last && slice.index() == 0) {
+            return true;
+          }
+          byte[] changed = shard.get(InferenceTables.CHANGES, handle);
+          if (changed == null && (turn < first || turn > last)) {
+            return true;
+          }
+          Mention replaced = changed == null ? null : MentionChange.fromRow(changed).replaced();
+          Assignment mirrored = mirror.assignment(handle);
+          long[] oldTies = changed == null ? null : MentionConstraints.before(shard, handle);
+          if (mirrored == null
+              ? turn <= last
+              : replaced != null || oldTies != null || mirrored.entity() != assignment.entity()) {
+            Mention now = replaced == null || dispatched ? live.evidence(handle) : replaced;
+            long[] ties = MentionConstraints.now(shard, handle);
+            if (mirrored != null) {
+              Summary old = model.summarize(replaced == null ? now : replaced);
+              SummaryRevision.withdraw(
+                  mirrored, handle, old.tie(oldTies == null ? ties : oldTies), mail);
+            }
+            bundles.add(assignment, handle, model.summarize(now).tie(ties));
+          }
+          return true;
+        });
+    bundles.flush();
+  }
+
+  private static long turn(Assignment assignment) {
+    long unit = assignment.page() == EntityIds.NONE ? assignment.entity() : assignment.page();
+    return Sharding.key(Hashes.of(unit, 0));
+  }
+}

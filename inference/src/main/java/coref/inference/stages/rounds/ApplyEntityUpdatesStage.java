@@ -1,0 +1,39 @@
+package coref.inference.stages.rounds;
+
+import coref.inference.blocking.Candidate;
+import coref.inference.blocking.CandidatePairs;
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.updates.EntityUpdates;
+import coref.model.codec.ByteWriter;
+
+/**
+ * Applies the last outcomes.
+ *
+ * @param carry whether the pairs that no round has scored are kept for the next epoch
+ */
+record ApplyEntityUpdatesStage(RoundContext context, boolean carry) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    EntityUpdates.apply(context, shard, mail);
+    if (carry) {
+      mail.byKey(
+          MessageChannels.PAIRS,
+          CandidatePairs::read,
+          (entity, pairs) -> {
+            if (shard.get(context.tables().entities(), entity) != null) {
+              long[] keys =
+                  Candidate.best(pairs).stream().mapToLong(best -> best.keys()[0]).toArray();
+              shard.put(InferenceTables.RESTLESS, entity, new ByteWriter().longs(keys).toBytes());
+              tally.add(CounterNames.RESTLESS, 1);
+            }
+          });
+    }
+  }
+}

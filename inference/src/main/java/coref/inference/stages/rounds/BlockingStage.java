@@ -1,0 +1,150 @@
+package coref.inference.stages.rounds;
+
+import coref.inference.blocking.BlockingIndexRow;
+import coref.inference.blocking.BlockingKeyUpdates;
+import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
+import coref.inference.blocking.CandidatePairs;
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.MessageChannels;
+import coref.inference.updates.EntityUpdates;
+import coref.model.codec.Hashes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Brings the key index up to date, and pairs each changed entity with others that share a key. The
+ * smaller entity of a pair is told, since it is the one that would travel.
+ *
+ * <p>A probe makes a bounded number of pairs however many hold its key: with all of a small block,
+ * with the largest and a few others of a crowded one, and in a hot one only with very large
+ * entities.
+ *
+ * @param pairing whether a round may follow
+ */
+public record BlockingStage(RoundContext context, boolean pairing) implements Stage {
+  private static final int HOT = 512;
+  private static final int LARGEST = 2;
+  private static final int OTHERS = 4;
+  private static final int VERY_LARGE = BlockingKeyUpdates.rank(64);
+
+  /** For each count, the numbers below it. */
+  private static final int[][] FIRST_PLACES =
+      IntStream.rangeClosed(0, BlockingIndexRow.CAP)
+          .mapToObj(count -> IntStream.range(0, count).toArray())
+          .toArray(int[][]::new);
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    EntityUpdates.apply(context, shard, mail);
+    if (!pairing) {
+      EntityUpdates.carryOver(shard, mail);
+    }
+    Table keys = context.tables().keys();
+    long[] pairs = {0};
+    mail.byKey(
+        MessageChannels.POSTINGS,
+        KeyUpdate::read,
+        (key, news) -> {
+          byte[] stored = shard.get(keys, key);
+          if (context.attaching()) {
+            pairs[0] +=
+                stored == null
+                    ? 0
+                    : answer(key, BlockingIndexRow.of(stored, List.of()), news, mail);
+            return;
+          }
+          BlockingIndexRow block = BlockingIndexRow.of(stored, news);
+          byte[] row = block.toRow();
+          if (row.length == 0 && stored != null) {
+            shard.delete(keys, key);
+          } else if (row.length > 0 && !Arrays.equals(row, stored)) {
+            shard.put(keys, key, row);
+          }
+          for (int i = 0; pairing && block.listed().size() > 1 && i < block.listed().size(); i++) {
+            if (block.listed().get(i).probes(block.holders())) {
+              pairs[0] += pair(key, block, i, mail);
+            }
+          }
+        });
+    tally.add(CounterNames.PAIRS, pairs[0]);
+  }
+
+  /** Tells new mentions of the entities that hold their key. Returns how many pairs that made. */
+  private int answer(long key, BlockingIndexRow block, List<KeyUpdate> mentions, Exchange mail) {
+    int pairs = 0;
+    for (KeyUpdate mention : mentions) {
+      int[] places = others(key, block, mention);
+      List<KeyUpdate> hosts = new ArrayList<>(places.length);
+      for (int place : places) {
+        hosts.add(block.listed().get(place));
+      }
+      pairs += send(key, block.holders() + 1, mention, hosts, mail);
+    }
+    return pairs;
+  }
+
+  /** Returns how many pairs it made. */
+  private int pair(long key, BlockingIndexRow block, int prober, Exchange mail) {
+    KeyUpdate ours = block.listed().get(prober);
+    List<KeyUpdate> hosts = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.CAP));
+    int visitors = 0;
+    for (int other : others(key, block, ours)) {
+      KeyUpdate theirs = block.listed().get(other);
+      boolean probes = theirs.probes(block.holders());
+      if (other == prober || (probes && ours.company() == theirs.company())) {
+        continue;
+      }
+      if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
+        hosts.add(theirs);
+      } else if (!probes || block.holders() > BlockingIndexRow.CAP) {
+        // In a small block two probers are paired once, by the later.
+        visitors += send(key, block.holders(), theirs, List.of(ours), mail);
+      }
+    }
+    return visitors + send(key, block.holders(), ours, hosts, mail);
+  }
+
+  /** Tells the visitor of the hosts. Returns how many they are. */
+  private static int send(
+      long key, long holders, KeyUpdate visitor, List<KeyUpdate> hosts, Exchange mail) {
+    long[] candidates = new long[hosts.size()];
+    byte[] mismatches = new byte[hosts.size()];
+    for (int i = 0; i < candidates.length; i++) {
+      candidates[i] = hosts.get(i).entity();
+      mismatches[i] = (byte) visitor.mismatches(hosts.get(i));
+    }
+    if (candidates.length > 0) {
+      new CandidatePairs(key, holders, candidates, mismatches).send(visitor.entity(), mail);
+    }
+    return candidates.length;
+  }
+
+  /** The places in the block that the prober looks at. */
+  private int[] others(long key, BlockingIndexRow block, KeyUpdate prober) {
+    List<KeyUpdate> listed = block.listed();
+    if (block.holders() <= BlockingIndexRow.CAP) {
+      return FIRST_PLACES[listed.size()];
+    }
+    int largest = Math.min(LARGEST, listed.size());
+    if (block.holders() > HOT) {
+      while (largest > 0 && listed.get(largest - 1).rank() < VERY_LARGE) {
+        largest--;
+      }
+      return FIRST_PLACES[largest];
+    }
+    int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS);
+    long seed = context.seed(key ^ prober.entity());
+    for (int draw = 0; draw < OTHERS; draw++) {
+      others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), listed.size());
+    }
+    return others;
+  }
+}

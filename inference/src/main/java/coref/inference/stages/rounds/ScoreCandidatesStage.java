@@ -1,0 +1,229 @@
+package coref.inference.stages.rounds;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.moves.WorkCounter;
+import coref.inference.schema.MessageChannels;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.inference.superentities.CandidateEdge;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Scores each offer against its candidate, exactly, before anything moves. An edge is worth
+ * following if the two would merge, or if the holders of a shared key would rather change sides.
+ */
+record ScoreCandidatesStage(RoundContext context) implements Stage {
+  /** The cap on a super-entity: a host takes no more than this many bytes of visitors a round. */
+  private static final long VISITOR_BYTES = 8 << 20;
+
+  /** How many sub-entities of each side are tried for one offer. */
+  private static final int SUB_ENTITIES = 3;
+
+  /** A sub-entity of more parts than this hardly ever changes sides by itself. */
+  private static final int MAX_MOVING_PARTS = 4;
+
+  /**
+   * Trying parts means unpacking them all. They seldom leave an entity whose score for each mention
+   * is above this, times the votes of the keys that it shares with the other side.
+   */
+  private static final long COHESION_PER_VOTE = 20L * FixedPoint.NAT;
+
+  /** A merge that loses less than this may pay once a newcomer has joined another entity. */
+  private static final long NEAR = 15L * FixedPoint.NAT;
+
+  /**
+   * If a merge loses more than this, parts hardly ever change sides; sooner if one key is shared.
+   */
+  private static final long HOPELESS = 50L * FixedPoint.NAT;
+
+  private static final long HOPELESS_BY_ONE_KEY = 20L * FixedPoint.NAT;
+
+  /**
+   * The best that can be gained, and the key that leads to it.
+   *
+   * @param near whether they, or some of their parts, are nearly worth joining
+   */
+  private record BestGain(long key, long gain, boolean near) {
+    BestGain or(BestGain other) {
+      BestGain better = other.gain > gain ? other : this;
+      return new BestGain(better.key, better.gain, near || other.near);
+    }
+
+    /** The keys, with its own first. */
+    long[] before(long[] keys) {
+      for (int i = 1; i < keys.length; i++) {
+        if (keys[i] == key) {
+          LongArrays.swap(keys, 0, i);
+        }
+      }
+      return keys;
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    Model model = context.model();
+    WorkCounter effort = new WorkCounter();
+    long[] edges = {0};
+    mail.byKey(
+        MessageChannels.OFFERS,
+        SelectCandidatesStage.ScoreRequest::read,
+        (host, copies) -> {
+          // It is gone if two keys shared a row of the index, and one named a retired entity.
+          byte[] row = shard.get(context.tables().entities(), host);
+          if (row == null) {
+            return;
+          }
+          int offered = copies.size();
+          long room = context.settings().entityBytes() - row.length;
+          if (copies.removeIf(copy -> copy.row().length > room)) {
+            tally.add(CounterNames.OVERSIZED_OFFERS, offered - copies.size());
+          }
+          if (!copies.isEmpty()) {
+            edges[0] +=
+                score(
+                    new EdgeEnd(context.entity(host, row, model), model),
+                    copies,
+                    room,
+                    mail,
+                    effort);
+          }
+        });
+    tally.add(CounterNames.EDGES, edges[0]);
+    CounterNames.add(effort, tally);
+  }
+
+  /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
+  private int score(
+      EdgeEnd ours,
+      List<SelectCandidatesStage.ScoreRequest> copies,
+      long roomInEntity,
+      Exchange mail,
+      WorkCounter effort) {
+    long host = ours.entity.id();
+    List<CandidateEdge> edges = new ArrayList<>();
+    long room = Math.min(VISITOR_BYTES, roomInEntity);
+    copies.sort(Comparator.comparingLong(SelectCandidatesStage.ScoreRequest::entity));
+    for (SelectCandidatesStage.ScoreRequest copy : copies) {
+      EdgeEnd theirs =
+          new EdgeEnd(context.entity(copy.entity(), copy.row(), ours.model), ours.model);
+      BestGain best = prospect(ours, theirs, copy, effort);
+      if (best.gain > 0) {
+        edges.add(
+            new CandidateEdge(
+                copy.entity(), host, best.before(copy.keys()), room > 0 ? best.gain : 0));
+        room -= copy.row().length;
+      } else if (best.near && context.attaching()) {
+        new CandidateEdge(copy.entity(), host, copy.keys(), CandidateEdge.NEAR)
+            .send(copy.entity(), mail);
+      }
+    }
+    edges.forEach(edge -> edge.send(edge.visitor(), mail));
+    // While mentions attach, no entity travels, so a host need not be told to stay.
+    if (!edges.isEmpty() && !context.attaching()) {
+      Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(host, mail);
+    }
+    return edges.size();
+  }
+
+  private static BestGain prospect(
+      EdgeEnd host, EdgeEnd visitor, SelectCandidatesStage.ScoreRequest copy, WorkCounter effort) {
+    effort.score(Math.min(host.summary.size(), visitor.summary.size()));
+    long[] keys = copy.keys();
+    long floor = !copy.close() ? 0 : keys.length == 1 ? -HOPELESS_BY_ONE_KEY : -HOPELESS;
+    long gain = host.summary.gainAbove(visitor.summary, floor);
+    BestGain merge = new BestGain(keys[0], gain, gain > -NEAR && copy.close());
+    boolean mixed = host.summary.dissent() + visitor.summary.dissent() > 0 && keys.length > 1;
+    if (gain > 0 || !copy.close() || (gain < floor && !mixed)) {
+      return merge;
+    }
+    return merge
+        .or(visitor.defection(copy, host, effort))
+        .or(host.defection(copy, visitor, effort));
+  }
+
+  /** One end of an edge. */
+  private static final class EdgeEnd {
+    private final Model model;
+    private final StoredEntity entity;
+    private final Summary summary;
+
+    /** The sums of some sets of parts, by their bits. */
+    private final Long2ObjectMap<Summary> subEntities = new Long2ObjectOpenHashMap<>(0);
+
+    EdgeEnd(StoredEntity entity, Model model) {
+      this.model = model;
+      this.entity = entity;
+      this.summary = entity.summary();
+    }
+
+    /** The best of a few moves to the other side, each of the holders of one shared key. */
+    BestGain defection(SelectCandidatesStage.ScoreRequest copy, EdgeEnd other, WorkCounter effort) {
+      BestGain best = new BestGain(0, 0, false);
+      if (summary.score() >= COHESION_PER_VOTE * copy.votes() * (summary.size() - 1)) {
+        return best;
+      }
+      long[] keys = copy.keys();
+      LongSet tried = new LongArraySet();
+      for (int i = 0; i < keys.length && tried.size() < SUB_ENTITIES; i++) {
+        long parts = holdersOf(keys[i]);
+        if (isWorthTrying(parts) && tried.add(parts)) {
+          Summary leaving = subEntities.computeIfAbsent(parts, this::sumOf);
+          effort.score(Math.min(leaving.size(), other.summary.size()));
+          long gain = other.summary.gainAbove(leaving, 0);
+          if (gain > 0) {
+            best = best.or(new BestGain(keys[i], gain - summary.hold(leaving), true));
+          }
+        }
+      }
+      return best;
+    }
+
+    /**
+     * The lesser half at most; and in a large entity one sealed part, since sums of them are dear.
+     */
+    private boolean isWorthTrying(long parts) {
+      int count = Long.bitCount(parts);
+      return count > 0
+          && count <= Math.min(MAX_MOVING_PARTS, (entity.parts().size() + 1) / 2)
+          && count < entity.parts().size()
+          && (count == 1 || summary.size() <= 256);
+    }
+
+    /** The parts that hold the key, one bit each. Sealing keeps parts few enough. */
+    private long holdersOf(long key) {
+      long holders = 0;
+      for (int part = 0; part < entity.parts().size(); part++) {
+        for (long held : entity.parts().get(part).keys()) {
+          holders |= held == key ? 1L << part : 0;
+        }
+      }
+      return holders;
+    }
+
+    private Summary sumOf(long parts) {
+      List<MoveUnit> some = new ArrayList<>();
+      for (long left = parts; left != 0; left &= left - 1) {
+        some.add(entity.parts().get(Long.numberOfTrailingZeros(left)));
+      }
+      return UnpackedEntity.of(some, model).summary();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package coref.inference.subentities;
+
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The least that the sampler moves: one mention, or a sealed sub-entity. The mentions of a sealed
+ * sub-entity move as one and travel as one summary, while their handles stay behind on pages.
+ */
+public final class MoveUnit {
+  private final long entity;
+  private final long handle;
+  private final List<MemberPage> pages;
+  private final long fresh;
+
+  // A stored part is unpacked on first use, and written again as it was read.
+  private final byte[] packed;
+  private final Supplier<Summary> unpacker;
+  private Summary summary;
+  private long[] keys;
+
+  public MoveUnit(
+      long entity,
+      long handle,
+      List<MemberPage> pages,
+      long fresh,
+      long[] keys,
+      byte[] packed,
+      Supplier<Summary> unpacker) {
+    this.entity = entity;
+    this.handle = handle;
+    this.pages = pages;
+    this.fresh = fresh;
+    this.keys = keys;
+    this.packed = packed;
+    this.unpacker = unpacker;
+  }
+
+  /** A mention that has just come. */
+  public static MoveUnit arrival(long handle, Summary summary) {
+    return mention(EntityIds.NONE, handle, summary, 1);
+  }
+
+  /** A mention that has just come, with its summary as {@link #pack} left it. */
+  public static MoveUnit arrival(long handle, byte[] packed, Model model) {
+    return new MoveUnit(
+        EntityIds.NONE,
+        handle,
+        List.of(),
+        1,
+        null,
+        packed,
+        () -> model.read(new ByteReader(packed)));
+  }
+
+  public static MoveUnit mention(long entity, long handle, Summary summary, long fresh) {
+    return new MoveUnit(entity, handle, List.of(), fresh, null, null, () -> summary);
+  }
+
+  public static MoveUnit sealed(
+      long entity, List<MemberPage> pages, Summary summary, long[] keys, long fresh) {
+    return new MoveUnit(entity, EntityIds.NONE, pages, fresh, keys, null, () -> summary);
+  }
+
+  public static byte[] pack(Summary summary) {
+    ByteWriter out = new ByteWriter();
+    summary.writeTo(out);
+    return out.toBytes();
+  }
+
+  /** The keys of all the parts, distinct and ascending. */
+  public static long[] keysOf(List<MoveUnit> parts) {
+    int count = 0;
+    for (MoveUnit part : parts) {
+      count += part.keys().length;
+    }
+    long[] keys = new long[count];
+    for (MoveUnit part : parts) {
+      count -= part.keys().length;
+      System.arraycopy(part.keys(), 0, keys, count, part.keys().length);
+    }
+    Arrays.sort(keys);
+    for (int i = 0; i < keys.length; i++) {
+      if (i == 0 || keys[i] != keys[i - 1]) {
+        keys[count++] = keys[i];
+      }
+    }
+    return Arrays.copyOf(keys, count);
+  }
+
+  /** Where it is assigned, or {@link EntityIds#NONE} if nowhere yet. */
+  public long entity() {
+    return entity;
+  }
+
+  /** Of the mention, or {@link EntityIds#NONE} if sealed. */
+  public long handle() {
+    return handle;
+  }
+
+  /** Where a sealed sub-entity's mentions are listed. */
+  public List<MemberPage> pages() {
+    return pages;
+  }
+
+  public Summary summary() {
+    if (summary == null) {
+      summary = unpacker.get();
+    }
+    return summary;
+  }
+
+  public byte[] packed() {
+    return packed == null ? pack(summary()) : packed;
+  }
+
+  /** How many of its mentions no snapshot has shown yet. */
+  public long fresh() {
+    return fresh;
+  }
+
+  /** Where the key index lists it. Strangers who come to share a short key are merely compared. */
+  public long[] keys() {
+    if (keys == null) {
+      long[] hashes = summary().keys();
+      keys = new long[hashes.length];
+      Arrays.setAll(keys, i -> Sharding.shortKey(hashes[i]));
+    }
+    return keys;
+  }
+
+  public boolean isSealed() {
+    return handle == EntityIds.NONE;
+  }
+
+  /** How many mentions. Counted from the pages, since a sealed summary may be taken over. */
+  public long size() {
+    long size = isSealed() ? 0 : 1;
+    for (int i = 0; i < pages.size(); i++) {
+      size += pages.get(i).size();
+    }
+    return size;
+  }
+}

@@ -1,0 +1,129 @@
+package coref.inference.subentities;
+
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Keeps a large entity to a few parts, so that moving or changing it does not cost its size.
+ *
+ * <p>Each part joins the sub-entity that it suits best. One that suits none by a wide margin starts
+ * another. So the seams between sealed sub-entities lie where the entity is weakest, and later
+ * evidence can still part it there.
+ */
+public final class SubEntityCollapser {
+  /** An entity of up to this many parts is left as it is. */
+  public static final int MOST_PARTS = 20;
+
+  private static final int MOST_SUB_ENTITIES = 8;
+  private static final int MOST_KEYS = 512;
+  private static final int PAGE_HANDLES = 4096;
+  private static final long MARGIN = 3L * FixedPoint.NAT;
+
+  private SubEntityCollapser() {}
+
+  /** Whether an entity of these parts is stored as it is. */
+  public static boolean areFew(List<MoveUnit> parts) {
+    int sealed = 0;
+    for (MoveUnit part : parts) {
+      sealed += part.isSealed() ? 1 : 0;
+    }
+    return parts.size() <= MOST_PARTS && sealed <= MOST_SUB_ENTITIES;
+  }
+
+  /** Whether there was no room for another sub-entity, so that one may hold unrelated mentions. */
+  public static boolean isFull(List<MoveUnit> parts) {
+    return parts.stream().filter(MoveUnit::isSealed).count() >= MOST_SUB_ENTITIES;
+  }
+
+  /**
+   * The parts to store for the entity. It takes over the summaries of those that were sealed.
+   *
+   * @param pageWriter stores a page of handles, and returns its id
+   */
+  public static List<MoveUnit> seal(
+      long entity, List<MoveUnit> parts, Model model, ToLongFunction<long[]> pageWriter) {
+    if (areFew(parts)) {
+      return parts;
+    }
+    // The large and the well-described go first, so that they are what the sparse ones join.
+    List<MoveUnit> ordered = new ArrayList<>(parts);
+    ordered.sort(
+        Comparator.comparingLong(MoveUnit::size)
+            .thenComparingInt(part -> part.keys().length)
+            .reversed());
+    List<SubEntity> subEntities = new ArrayList<>();
+    for (MoveUnit part : ordered) {
+      SubEntity best = null;
+      long most = subEntities.size() < MOST_SUB_ENTITIES ? MARGIN : Long.MIN_VALUE;
+      for (SubEntity subEntity : subEntities) {
+        long gain = subEntity.summary.gain(part.summary());
+        if (gain > most) {
+          most = gain;
+          best = subEntity;
+        }
+      }
+      if (best == null) {
+        best = new SubEntity(part.isSealed() ? part.summary() : model.empty());
+        subEntities.add(best);
+      }
+      best.add(part);
+    }
+    return subEntities.stream().map(subEntity -> subEntity.toPart(entity, pageWriter)).toList();
+  }
+
+  private static final class SubEntity {
+    private final Summary summary;
+    private final List<MemberPage> pages = new ArrayList<>();
+    private final LongArrayList handles = new LongArrayList();
+    private final LongLinkedOpenHashSet keys = new LongLinkedOpenHashSet();
+    private final Long2IntLinkedOpenHashMap mentionKeys = new Long2IntLinkedOpenHashMap();
+    private long fresh;
+
+    SubEntity(Summary summary) {
+      this.summary = summary;
+    }
+
+    void add(MoveUnit part) {
+      if (part.summary() != summary) {
+        summary.add(part.summary());
+      }
+      fresh += part.fresh();
+      pages.addAll(part.pages());
+      if (!part.isSealed()) {
+        handles.add(part.handle());
+      }
+      for (long key : part.keys()) {
+        if (!part.isSealed()) {
+          mentionKeys.addTo(key, 1);
+        } else if (keys.size() < MOST_KEYS) {
+          keys.add(key);
+        }
+      }
+    }
+
+    /** Keys that were sealed before are kept, and the commonest new ones fill what room is left. */
+    MoveUnit toPart(long entity, ToLongFunction<long[]> pageWriter) {
+      LongArrayList offered = new LongArrayList(mentionKeys.keySet());
+      offered.sort((long a, long b) -> mentionKeys.get(b) - mentionKeys.get(a));
+      for (int i = 0; i < offered.size() && keys.size() < MOST_KEYS; i++) {
+        keys.add(offered.getLong(i));
+      }
+      for (int from = 0; from < handles.size(); from += PAGE_HANDLES) {
+        int to = Math.min(handles.size(), from + PAGE_HANDLES);
+        pages.add(
+            new MemberPage(
+                pageWriter.applyAsLong(handles.subList(from, to).toLongArray()), to - from));
+      }
+      return MoveUnit.sealed(entity, pages, summary, keys.toLongArray(), fresh);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package coref.inference.superentities;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+import coref.model.comparison.FixedPoint;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a visitor and a host would gain by being sampled together.
+ *
+ * @param keys some that they share. The first leads to the gain
+ * @param gain positive; or 0 if the host has no room for the visitor in this round; or {@link
+ *     #NEAR}
+ */
+public record CandidateEdge(long visitor, long host, long[] keys, long gain) {
+  /** They lose only a little, so they are worth another look if either changes. */
+  public static final long NEAR = -2L * FixedPoint.NAT;
+
+  /**
+   * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
+   * as it does in the key index, so that many like pieces all make for one of them.
+   */
+  public static final Comparator<CandidateEdge> WEAKEST_FIRST =
+      Comparator.comparingLong(
+              (CandidateEdge edge) -> (edge.gain + FixedPoint.NAT - 1) / FixedPoint.NAT)
+          .thenComparingLong(edge -> -edge.host)
+          .thenComparingLong(CandidateEdge::visitor);
+
+  /** How many keys of each edge that is not followed are looked at again. */
+  private static final int KEYS_AGAIN = 2;
+
+  /** The keys by which to find the other ends of these edges again, in the next round. */
+  public static long[] firstKeys(List<CandidateEdge> edges) {
+    LongArrayList keys = new LongArrayList();
+    edges.forEach(
+        edge -> keys.addElements(0, edge.keys, 0, Math.min(KEYS_AGAIN, edge.keys.length)));
+    return keys.toLongArray();
+  }
+
+  /** Tells one of the two ends. */
+  public void send(long end, Exchange mail) {
+    mail.post(MessageChannels.EDGES, end).key(visitor).key(host).keys(keys).signed(gain);
+  }
+
+  public static CandidateEdge read(ByteReader in) {
+    return new CandidateEdge(in.key(), in.key(), in.keys(), in.signed());
+  }
+}

@@ -1,0 +1,30 @@
+package coref.inference.superentities;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.updates.EntityUpdates;
+
+/** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
+public record RandomPlacementStage(RoundContext context) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    EntityUpdates.apply(context, shard, mail);
+    shard.scan(
+        context.tables().entities(),
+        (entity, row) -> {
+          long owner = randomOwner(entity, context, shard.sharding());
+          new SuperEntityMember(entity, row, new long[0], 0, new long[0])
+              .travel(owner, shard, mail, tally);
+          return true;
+        });
+  }
+
+  /** One key for each worker, so that it samples all that it gets together. */
+  public static long randomOwner(long key, RoundContext context, Sharding sharding) {
+    return sharding.firstKey(Math.floorMod(context.seed(key), sharding.shards()));
+  }
+}

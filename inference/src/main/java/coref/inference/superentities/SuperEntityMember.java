@@ -1,0 +1,50 @@
+package coref.inference.superentities;
+
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+
+/**
+ * An entity that goes to the owner of a super-entity for one round.
+ *
+ * @param entity or the handle of a new mention, whose packed summary is then the row
+ * @param row the entity, or no bytes if it is the host and stays at home
+ * @param keys those of the edge that it follows
+ * @param gain of that edge, or 0 if it follows none
+ * @param otherKeys the keys of its other edges, which are looked at again in the next round
+ */
+public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
+  public void send(long host, Exchange mail) {
+    mail.post(MessageChannels.VISITS, host)
+        .key(entity)
+        .bytes(row)
+        .keys(keys)
+        .varint(gain)
+        .keys(otherKeys);
+  }
+
+  /** Sends it, and counts its mentions as moved if the host is on another shard. */
+  void travel(long host, Shard home, Exchange mail, Counters tally) {
+    send(host, mail);
+    if (home.sharding().shardOf(host) != home.index()) {
+      tally.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
+    }
+  }
+
+  public static SuperEntityMember read(ByteReader in) {
+    return new SuperEntityMember(in.key(), in.bytes(), in.keys(), in.varint(), in.keys());
+  }
+
+  /** Of a new mention. */
+  public NewMention toArrival() {
+    return new NewMention(entity, row);
+  }
+
+  public boolean stays() {
+    return row.length == 0;
+  }
+}

@@ -1,0 +1,124 @@
+package coref.inference.updates;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+
+/**
+ * What an owner tells other shards: an entity's new row or its end, and where mentions now belong.
+ * The stage after the owner's applies them. A page that moved takes one stage more, since only the
+ * page's shard knows its mentions.
+ */
+public final class EntityUpdates {
+  private EntityUpdates() {}
+
+  public static void store(long entity, byte[] row, Exchange mail) {
+    mail.post(MessageChannels.ENTITIES, entity).bytes(row);
+  }
+
+  /** With {@link EntityIds#NONE} for a successor, no redirect is left. */
+  public static void retire(long entity, long successor, Exchange mail) {
+    mail.post(MessageChannels.ENTITIES, entity).bytes(new byte[0]).signed(successor);
+  }
+
+  /** Takes back the redirect of an id that was retired in an earlier stage of this epoch. */
+  public static void revive(long entity, Exchange mail) {
+    mail.post(MessageChannels.REVIVALS, entity);
+  }
+
+  public static void assign(long handle, Assignment assignment, Exchange mail) {
+    mail.post(MessageChannels.ASSIGNMENTS, handle).bytes(assignment.toRow());
+  }
+
+  static void removeFromPage(long page, long handle, Exchange mail) {
+    mail.post(MessageChannels.PAGE_REMOVALS, page).fixed64(handle);
+  }
+
+  public static void movePage(long page, long entity, Exchange mail) {
+    mail.post(MessageChannels.PAGE_MOVES, page).fixed64(entity);
+  }
+
+  /** Notes the keys by which the entity probes in the next round. */
+  public static void unsettle(long entity, long[] keys, Exchange mail) {
+    mail.post(MessageChannels.UNSETTLED, entity).bytes(new ByteWriter().longs(keys).toBytes());
+  }
+
+  /** If no round follows, keeps those keys for the next epoch. */
+  public static void carryOver(Shard shard, Exchange mail) {
+    mail.each(
+        MessageChannels.UNSETTLED,
+        (entity, in) -> shard.put(InferenceTables.RESTLESS, entity, in.bytes()));
+  }
+
+  public static void apply(RoundContext context, Shard shard, Exchange mail) {
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    applyEntities(lookup.tables(), shard, mail);
+    mail.each(
+        MessageChannels.REVIVALS, (entity, in) -> shard.delete(InferenceTables.REDIRECTS, entity));
+    applyPages(lookup, shard, mail);
+    SubEntityExpander.apply(lookup, shard, mail);
+    mail.byKey(
+        MessageChannels.ASSIGNMENTS,
+        ByteReader::bytes,
+        (handle, rows) -> {
+          if (!context.rescoring() && shard.get(InferenceTables.CHANGES, handle) == null) {
+            shard.put(
+                InferenceTables.CHANGES,
+                handle,
+                new MentionChange(lookup.assignment(handle), null).toRow());
+          }
+          // A mention has one owner at a time, whose last word holds.
+          shard.put(lookup.tables().assignments(), handle, rows.get(rows.size() - 1));
+        });
+  }
+
+  private static void applyEntities(InferenceTables tables, Shard shard, Exchange mail) {
+    mail.each(
+        MessageChannels.ENTITIES,
+        (entity, in) -> {
+          byte[] row = in.bytes();
+          if (row.length > 0) {
+            shard.put(tables.entities(), entity, row);
+            return;
+          }
+          shard.delete(tables.entities(), entity);
+          long successor = in.signed();
+          if (successor != EntityIds.NONE) {
+            ShardLookup.redirect(entity, successor, shard);
+          }
+        });
+  }
+
+  private static void applyPages(ShardLookup lookup, Shard shard, Exchange mail) {
+    mail.byKey(
+        MessageChannels.PAGE_REMOVALS,
+        ByteReader::fixed64,
+        (page, handles) -> {
+          LongOpenHashSet gone = new LongOpenHashSet(handles);
+          long[] left = Arrays.stream(lookup.page(page)).filter(h -> !gone.contains(h)).toArray();
+          if (left.length == 0) {
+            shard.delete(lookup.tables().pages(), page);
+          } else {
+            shard.put(lookup.tables().pages(), page, new ByteWriter().longs(left).toBytes());
+          }
+        });
+    mail.each(
+        MessageChannels.PAGE_MOVES,
+        (page, in) -> {
+          Assignment assignment = new Assignment(in.fixed64(), page);
+          for (long handle : lookup.page(page)) {
+            assign(handle, assignment, mail);
+          }
+        });
+  }
+}

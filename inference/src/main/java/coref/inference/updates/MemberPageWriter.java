@@ -1,0 +1,24 @@
+package coref.inference.updates;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+
+/** Writes the pages that list a sealed sub-entity's mentions. */
+public final class MemberPageWriter {
+  private MemberPageWriter() {}
+
+  /** Stores the handles under a free id beside a key of this shard, and returns the id. */
+  public static long write(long[] handles, long beside, RoundContext context, Shard shard) {
+    Table pages = context.tables().pages();
+    long page = Sharding.beside(beside, Hashes.of(handles[0], context.epoch()));
+    while (shard.get(pages, page) != null) {
+      page = Sharding.beside(page, page + 1);
+    }
+    shard.put(pages, page, new ByteWriter().longs(handles).toBytes());
+    return page;
+  }
+}

@@ -1,0 +1,158 @@
+package coref.inference.updates;
+
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Table;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.SubEntityCollapser;
+import coref.inference.subentities.UnpackedEntity;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Lets the search take a sealed entity apart. The sampler moves a sealed sub-entity only as a
+ * whole, so it cannot separate the strangers inside one. Their owner marks such mentions, and the
+ * next epoch's {@link coref.inference.stages.attach.SummarizeMentionsStage} treats them as revised:
+ * each starts alone again. The marks travel with a round's {@link EntityUpdates}, and need no stage
+ * of their own.
+ */
+public final class SubEntityExpander {
+  /** The handles of the marked mentions. */
+  private static final Table MARKED = new Table(15, "unsealing", Table.Kind.PACKED);
+
+  /** For one entity at a time, since its home is sent each of them. */
+  private static final int MAX_MENTIONS = 1 << 14;
+
+  /** Blunders contradict fewer than one in so many mentions. */
+  private static final int BLUNDERS = 8;
+
+  /** A former name is one rival value, and blunders add one in some dozens of mentions. */
+  private static final int MIN_RIVALS = 3;
+
+  private static final int MENTIONS_A_RIVAL = 64;
+
+  /** So many of the largest entities can be unsealed at one home. */
+  private static final int ENTITIES_AT_ONCE = 4;
+
+  private SubEntityExpander() {}
+
+  /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
+  public static boolean hidesContradictions(List<MoveUnit> parts) {
+    return isDivided(parts)
+        && parts.stream().mapToLong(part -> part.summary().rivals()).sum()
+            >= MIN_RIVALS + size(parts) / MENTIONS_A_RIVAL;
+  }
+
+  private static boolean isDivided(List<MoveUnit> parts) {
+    return parts.stream().mapToLong(part -> part.summary().dissent()).sum()
+        >= size(parts) / BLUNDERS;
+  }
+
+  /**
+   * Whether an entity that was sealed anew under another model may be more entities than its
+   * sub-entities show. A giant always has as many as it may, so that is no sign.
+   */
+  public static boolean isDoubtfulAfterRefit(List<MoveUnit> parts) {
+    return isFull(parts) || (size(parts) > SubEntityCollapser.MOST_PARTS && isDivided(parts));
+  }
+
+  /**
+   * The sealed parts of an entity that had as many as it may and has split between them, or else
+   * none. Those parts may hold further strangers, and no entity will show that any more.
+   */
+  public static List<MoveUnit> partsIfSplitWhenFull(
+      StoredEntity before, List<UnpackedEntity> after) {
+    if (before.size() <= SubEntityCollapser.MOST_PARTS) {
+      return List.of();
+    }
+    List<MoveUnit> sealed = new ArrayList<>();
+    int heirs = 0;
+    for (UnpackedEntity heir : after) {
+      List<MoveUnit> inherited =
+          heir.parts().stream()
+              .filter(part -> part.isSealed() && part.entity() == before.id())
+              .toList();
+      heirs += sealed.addAll(inherited) ? 1 : 0;
+    }
+    return heirs > 1 && isFull(sealed) ? sealed : List.of();
+  }
+
+  private static boolean isFull(List<MoveUnit> parts) {
+    return SubEntityCollapser.isFull(parts) && size(parts) <= MAX_MENTIONS;
+  }
+
+  private static long size(List<MoveUnit> parts) {
+    return parts.stream().mapToLong(MoveUnit::size).sum();
+  }
+
+  /** Marks the sealed mentions, of the most divided sub-entities first, and returns how many. */
+  public static long mark(List<MoveUnit> parts, Exchange mail) {
+    Comparator<MoveUnit> mostDividedFirst =
+        Comparator.comparingDouble(part -> -(double) part.summary().dissent() / part.size());
+    long marked = 0;
+    for (MoveUnit part : parts.stream().sorted(mostDividedFirst).toList()) {
+      for (MemberPage page : part.pages()) {
+        if (marked + page.size() <= MAX_MENTIONS) {
+          mail.post(MessageChannels.PAGES_TO_UNSEAL, page.id());
+          marked += page.size();
+        }
+      }
+    }
+    return marked;
+  }
+
+  /** The marked mentions of a shard, ascending. */
+  public static LongSortedSet marked(Shard shard) {
+    LongSortedSet handles = new LongRBTreeSet();
+    shard.scan(MARKED, (handle, row) -> handles.add(handle));
+    return handles;
+  }
+
+  /** The same, but of each entity only as much text as its home can take from all shards. */
+  public static LongSortedSet affordable(
+      Shard shard, ShardLookup lookup, InferenceSettings settings) {
+    long maxBytes = settings.textBytes() / ENTITIES_AT_ONCE / shard.sharding().shards();
+    Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
+    LongSortedSet handles = new LongRBTreeSet();
+    for (long handle : marked(shard)) {
+      long entity = lookup.assignment(handle).entity();
+      if (bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
+        handles.add(handle);
+      }
+    }
+    return handles;
+  }
+
+  /**
+   * Forgets the marks, once {@link coref.inference.stages.attach.SummarizeMentionsStage} has acted
+   * on them for the last time.
+   */
+  public static void clear(Shard shard) {
+    if (!marked(shard).isEmpty()) {
+      shard.clear(MARKED);
+    }
+  }
+
+  /** Passes marks on from pages to their mentions, and stores those that have arrived. */
+  public static void apply(ShardLookup lookup, Shard shard, Exchange mail) {
+    mail.each(
+        MessageChannels.PAGES_TO_UNSEAL,
+        (page, in) -> {
+          for (long handle : lookup.page(page)) {
+            mail.post(MessageChannels.MENTIONS_TO_UNSEAL, handle);
+          }
+        });
+    mail.each(
+        MessageChannels.MENTIONS_TO_UNSEAL, (handle, in) -> shard.put(MARKED, handle, new byte[1]));
+  }
+}

@@ -1,0 +1,119 @@
+package coref.inference.updates;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.inference.schema.MessageChannels;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tells an entity's home to take a mention's old summary out, or to put one in.
+ *
+ * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of sealed sub-entities
+ */
+public record SummaryRevision(boolean withdraws, long handle, long page, byte[] summary) {
+  public static void withdraw(Assignment from, long handle, Summary summary, Exchange mail) {
+    send(from.entity(), true, handle, from.page(), MoveUnit.pack(summary), mail);
+  }
+
+  public static void place(long entity, long handle, Summary summary, Exchange mail) {
+    send(entity, false, handle, EntityIds.NONE, MoveUnit.pack(summary), mail);
+  }
+
+  /** Puts in sub-entities whose pages and assignments the sender has written. */
+  static void placeSealed(long entity, UnpackedEntity sealed, Exchange mail) {
+    byte[] row = StoredEntity.row(sealed.parts(), sealed.summary(), true, 0);
+    send(entity, false, EntityIds.NONE, EntityIds.NONE, row, mail);
+  }
+
+  private static void send(
+      long entity, boolean withdraws, long handle, long page, byte[] summary, Exchange mail) {
+
+    ByteWriter out = mail.post(MessageChannels.REVISIONS, entity);
+    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
+  }
+
+  public static SummaryRevision read(ByteReader in) {
+    return new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes());
+  }
+
+  /** What is left of the entity after the withdrawals. It takes over the sealed summaries. */
+  public static List<MoveUnit> remaining(
+      StoredEntity entity, List<SummaryRevision> all, Model model, Exchange mail) {
+    List<MoveUnit> parts = new ArrayList<>(entity.parts());
+    Long2ObjectMap<List<SummaryRevision>> byPage = new Long2ObjectOpenHashMap<>(0);
+    for (SummaryRevision revision : all) {
+      if (!revision.withdraws) {
+        continue;
+      }
+      if (revision.page == EntityIds.NONE) {
+        parts.removeIf(part -> part.handle() == revision.handle);
+      } else {
+        byPage.computeIfAbsent(revision.page, (long page) -> new ArrayList<>()).add(revision);
+        EntityUpdates.removeFromPage(revision.page, revision.handle, mail);
+      }
+    }
+    parts.replaceAll(part -> takeFromPages(part, byPage, model));
+    parts.removeIf(part -> part.size() == 0);
+    return parts;
+  }
+
+  /** The parts that are put in. Each single mention is assigned to the entity, on no page. */
+  public static List<MoveUnit> placed(
+      StoredEntity stored, List<SummaryRevision> all, Model model, Exchange mail) {
+    long entity = stored.id();
+    List<MoveUnit> parts = new ArrayList<>();
+    for (SummaryRevision revision : all) {
+      if (revision.handle == EntityIds.NONE) {
+        parts.addAll(new StoredEntity(entity, revision.summary, model, 0).parts());
+      } else if (!revision.withdraws) {
+        long fresh = freshIn(stored, revision.handle);
+        parts.add(MoveUnit.mention(entity, revision.handle, revision.unpack(model), fresh));
+        EntityUpdates.assign(revision.handle, new Assignment(entity, EntityIds.NONE), mail);
+      }
+    }
+    return parts;
+  }
+
+  /** A mention that no snapshot has shown must not take the id from one that a snapshot has. */
+  private static long freshIn(StoredEntity stored, long handle) {
+    for (MoveUnit part : stored.parts()) {
+      if (part.handle() == handle) {
+        return part.fresh();
+      }
+    }
+    return 0;
+  }
+
+  /** In one pass, since a giant that grew a little in each epoch has very many pages. */
+  private static MoveUnit takeFromPages(
+      MoveUnit part, Long2ObjectMap<List<SummaryRevision>> byPage, Model model) {
+    if (part.pages().stream().noneMatch(page -> byPage.containsKey(page.id()))) {
+      return part;
+    }
+    List<MemberPage> pages = new ArrayList<>();
+    for (MemberPage page : part.pages()) {
+      List<SummaryRevision> withdrawn = byPage.getOrDefault(page.id(), List.of());
+      withdrawn.forEach(revision -> part.summary().remove(revision.unpack(model)));
+      if (page.size() > withdrawn.size()) {
+        pages.add(new MemberPage(page.id(), page.size() - withdrawn.size()));
+      }
+    }
+    return MoveUnit.sealed(part.entity(), pages, part.summary(), part.keys(), part.fresh());
+  }
+
+  private Summary unpack(Model model) {
+    return model.read(new ByteReader(summary));
+  }
+}

@@ -1,0 +1,466 @@
+package coref.inference;
+
+import static coref.inference.TestPopulation.MODEL;
+import static coref.inference.TestPopulation.source;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InMemoryModelStore;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.InferenceSettings.PlacementStrategy;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RefitDiskSpace;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.sampler.SamplerSettings;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.RefitTrial;
+import coref.inference.superentities.SuperEntityMember;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Model;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class EpochResolverTest {
+  private final long seed = TestPopulation.seed();
+  private final TestPopulation people = new TestPopulation(seed);
+  private final Random random = new Random(seed);
+  private final Map<String, Mention> corpus = new HashMap<>();
+
+  @Test
+  void everyEpochIsWholeAndExactThroughRevisionsAndASlicedRefit() {
+    // Two rounds an epoch leave work to carry over, and small slices make a refit last.
+    InferenceSettings settings =
+        new InferenceSettings(seed, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 2, 700, 0);
+    try (InMemoryResolver resolver = new InMemoryResolver(5, 2, settings, null)) {
+      resolver.advance(send(people.mentions("base", 11_000, 2500)), false);
+      String firstModel = resolver.resolution().model().version();
+      Set<Long> ids = new HashSet<>(InvariantChecker.of(resolver, corpus).values());
+      Set<RefitPhase> phases = new HashSet<>();
+      for (int day = 0; day < 10; day++) {
+        List<Mention> sent = new ArrayList<>();
+        if (day != 2) { // The pause lets the fit end.
+          sent.addAll(people.mentions("day" + day + "-", 300, 2500));
+          sent.addAll(revisions(60));
+        }
+        ResolutionState resolution = resolver.advance(send(sent), day == 1);
+        if (resolution.refit() != null) {
+          phases.add(resolution.refit().phase());
+        }
+        ids.addAll(InvariantChecker.of(resolver, corpus).values());
+        ids.forEach(id -> InvariantChecker.follow(id, resolver));
+      }
+      assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
+      assertThat(resolver.resolution().model().version()).isNotEqualTo(firstModel);
+      assertThat(resolver.resolve(source(List.of())).settled()).isTrue();
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aRefitThatHasNoRoomIsLeftOutAndTheSearchSettles() {
+    record Cramped(ModelStore models) implements ModelStore {
+      @Override
+      public String save(Model model) {
+        return models.save(model);
+      }
+
+      @Override
+      public Model load(String address) {
+        return models.load(address);
+      }
+
+      @Override
+      public RefitDiskSpace roomForRefit() {
+        return RefitDiskSpace.NONE;
+      }
+    }
+    EpochResolver distributor =
+        new EpochResolver(new Cramped(new InMemoryModelStore()), InferenceSettings.STANDARD, null);
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 2)) {
+      List<Mention> base = people.mentions("base", 11_000, 2500);
+      ResolutionState first = advance(distributor, workers, ResolutionState.EMPTY, base, false);
+      ResolutionState next = advance(distributor, workers, first, List.of(), true);
+      assertThat(next.model()).isEqualTo(first.model());
+      assertThat(next.settled()).isTrue();
+
+      // A trial needs no room, so a model that is outgrown is still put to one.
+      next = advance(distributor, workers, next, people.mentions("a", 6000, 2500), false);
+      next = advance(distributor, workers, next, people.mentions("b", 6000, 2500), false);
+      while (!next.settled()) {
+        next = advance(distributor, workers, next, List.of(), false);
+      }
+      assertThat(next.model().corpusSize()).isEqualTo(23_000);
+      assertThat(next.model().version()).isEqualTo(first.model().version());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(value = 300, threadMode = SEPARATE_THREAD)
+  void aRefitEndsUnderSteadyIngestThoughItsDistributorIsReplaced(boolean requested) {
+    ModelStore models = new InMemoryModelStore();
+    EpochResolver distributor = new EpochResolver(models, InferenceSettings.STANDARD, null);
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 2)) {
+      ResolutionState now = ResolutionState.EMPTY;
+      // The corpus doubles, though in no one epoch, unless the refit is asked for.
+      for (int size : requested ? new int[] {11_000, 1} : new int[] {7000, 6000, 2000}) {
+        now =
+            advance(distributor, workers, now, people.mentions(size + "-", size, 2500), size == 1);
+      }
+      assertThat(now.settled()).isFalse();
+      EpochResolver successor = new EpochResolver(models, InferenceSettings.STANDARD, null);
+      while (!now.settled()) {
+        now = advance(successor, workers, now, people.mentions(now.epoch() + "+", 1, 2500), false);
+      }
+      assertThat(now.model().corpusSize()).isGreaterThan(11_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false, true", "4, true, false", "2, false, false"})
+  void aLoadKeepsItsFirstModelUnlessItEndsEarlyOrItsMentionsChange(
+      int epochs, boolean unlike, boolean kept) {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(64_000), false);
+      ModelRef first = resolver.resolution().model();
+      // No epoch may find the corpus both tiny and doubled, or it would refit at once.
+      for (int epoch = 1; epoch < epochs; epoch++) {
+        List<Mention> later = people.mentions(epoch + "-", 5000 + 500 * (epoch - 1), 80_000);
+        resolver.advance(send(unlike ? withSerialNumbers(later) : later), false);
+      }
+      ModelRef last = resolver.resolve(source(List.of())).model();
+      assertThat(last.corpusSize()).isEqualTo(corpus.size());
+      assertThat(last.version().equals(first.version())).isEqualTo(kept);
+      assertThat(last.madeFor()).isEqualTo(kept ? first.madeFor() : corpus.size());
+    }
+  }
+
+  @Test
+  void aLoadThatIsRecognisedLateIsRefittedAtOnceAlthoughTheCorpusHasNotDoubled() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.advance(send(people.mentions("first", 10_500, 80_000)), false);
+      resolver.advance(send(people.mentions("more", 2000, 80_000)).beginningLoad(50_000), false);
+      assertThat(resolver.resolution().model().madeFor()).isBetween(50_000L, 50_010L);
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  /** The first figure is that of a load of 96 million mentions that are all alike. */
+  @Test
+  void theRegretThatComesOfGrowthAloneCallsForNoRefit() {
+    assertThat(new RefitTrial(null, 0.056).isWorthRescoring(15)).isFalse();
+    assertThat(new RefitTrial(null, 0.056).isWorthRescoring(1.1)).isTrue();
+    assertThat(new RefitTrial(null, 0.5).isWorthRescoring(32)).isTrue();
+  }
+
+  /** As from a source that numbers its filings where others identify people. Its layout is old. */
+  private static List<Mention> withSerialNumbers(List<Mention> mentions) {
+    List<Mention> numbered = new ArrayList<>();
+    for (Mention m : mentions) {
+      Map<String, String> attrs = new TreeMap<>(m.attrs());
+      attrs.put("identifier", Long.toString(Math.floorMod(Hashes.of(m.id()), 100_000_000L)));
+      numbered.add(new Mention(m.id(), null, m.type(), m.name(), attrs, null));
+    }
+    return numbered;
+  }
+
+  private ResolutionState advance(
+      EpochResolver distributor,
+      InMemoryWorkers workers,
+      ResolutionState from,
+      List<Mention> sent,
+      boolean refit) {
+    FusingWorkers pipeline = new FusingWorkers(workers);
+    ResolutionState next = distributor.advance(pipeline, from, send(sent), refit).resolution();
+    pipeline.flush();
+    workers.endEpoch();
+    return next;
+  }
+
+  @Test
+  void aCorpusThatGrowsFromNothingIsRefittedAsItGrows() {
+    try (InMemoryResolver resolver = new InMemoryResolver(3, 2, InferenceSettings.STANDARD, null)) {
+      assertThat(resolver.resolve(source(List.of()))).isEqualTo(ResolutionState.EMPTY);
+      for (int size : new int[] {1, 2, 30, 1500}) {
+        List<Mention> sent = new ArrayList<>(revisions(corpus.size() / 2));
+        sent.addAll(people.mentions("of" + size + "-", size, 300));
+        ResolutionState resolution = resolver.resolve(send(sent));
+        assertThat(resolution.model().corpusSize()).isEqualTo(corpus.size());
+        InvariantChecker.of(resolver, corpus);
+      }
+    }
+  }
+
+  @Test
+  void companiesThatBeginToComeAfterThePersonsGetWeightsOfTheirOwn() {
+    List<Mention> companies =
+        people.mentions("c", 400, 100).stream()
+            .map(m -> new Mention(m.id(), null, Mention.Type.COMPANY, m.name(), m.attrs(), null))
+            .toList();
+    try (InMemoryResolver resolver = new InMemoryResolver(3, 2, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(send(people.mentions("m", 2000, 500)));
+      assertThat(resolver.resolve(send(companies.subList(0, 5))).model().corpusSize())
+          .isEqualTo(2000);
+      assertThat(resolver.resolve(send(companies)).model().corpusSize()).isEqualTo(2400);
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aNewKindOfSourceIsFittedWithoutARequestAndMoreOfTheOldKindIsNot() {
+    List<Mention> authors = new ArrayList<>();
+    for (Mention m : people.mentions("a", 900, 200)) {
+      Map<String, String> attrs = Map.of("journal", "Acta" + random.nextInt(3), "year", "2001");
+      authors.add(new Mention(m.id(), null, m.type(), m.name() + "escu", attrs, null));
+    }
+    try (InMemoryResolver resolver = new InMemoryResolver(3, 2, InferenceSettings.STANDARD, null)) {
+      String first = resolver.resolve(send(people.mentions("m", 4000, 900))).model().version();
+      assertThat(resolver.resolve(send(people.mentions("n", 900, 900))).model().version())
+          .isEqualTo(first);
+      resolver.resolve(send(authors));
+      assertThat(authors).noneMatch(m -> resolver.model().kindOf(m) == Model.UNFAMILIAR);
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void theAnswerIsTheSameOnAnyNumberOfThreadsAndInAnyOrder() {
+    List<Mention> mentions = new ArrayList<>(people.mentions("m", 4000, 900));
+    send(mentions);
+    List<Map<String, Long>> answers = new ArrayList<>();
+    for (int threads : new int[] {1, 7}) {
+      Collections.shuffle(mentions, random);
+      try (InMemoryResolver resolver =
+          new InMemoryResolver(16, threads, InferenceSettings.STANDARD, null)) {
+        resolver.resolve(source(mentions));
+        answers.add(InvariantChecker.of(resolver, corpus));
+      }
+    }
+    assertThat(answers.get(0)).isEqualTo(answers.get(1));
+  }
+
+  @Test
+  void aThousandShardsReachTheScoreOfOneWorkerThatOwnsEverything() {
+    MentionInput source = send(people.mentions("m", 4000, 900));
+    InferenceSettings together =
+        new InferenceSettings(0, SamplerSettings.STANDARD, PlacementStrategy.RANDOM, 0, 1, 0);
+    try (InMemoryResolver one = new InMemoryResolver(1, 1, together, MODEL);
+        InMemoryResolver many = new InMemoryResolver(1000, 2, InferenceSettings.STANDARD, MODEL)) {
+      assertThat(many.resolve(source).score())
+          .isGreaterThan(one.resolve(source).score() * 99 / 100);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(PlacementStrategy.class)
+  void noEntityHasTwoOwnersInARound(PlacementStrategy placement) {
+    AtomicInteger visits = new AtomicInteger();
+    try (InMemoryWorkers local = new InMemoryWorkers(8, 2)) {
+      Workers watched =
+          new Workers() {
+            @Override
+            public Sharding sharding() {
+              return local.sharding();
+            }
+
+            @Override
+            public Counters run(Stage stage) {
+              Set<Long> owned = ConcurrentHashMap.newKeySet();
+              return local.run(
+                  (shard, mail, tally) -> {
+                    mail.byKey(
+                        MessageChannels.VISITS,
+                        SuperEntityMember::read,
+                        (host, group) -> {
+                          visits.addAndGet(group.size());
+                          assertThat(group).allMatch(visit -> owned.add(visit.entity()));
+                        });
+                    stage.run(shard, mail, tally);
+                  });
+            }
+          };
+      InferenceSettings settings =
+          new InferenceSettings(seed, SamplerSettings.STANDARD, placement, 4, 1, Integer.MAX_VALUE);
+      new EpochResolver(new InMemoryModelStore(), settings, MODEL)
+          .advance(
+              new FusingWorkers(watched),
+              ResolutionState.EMPTY,
+              source(people.mentions("m", 3000, 500)),
+              false);
+    }
+    assertThat(visits.get()).isGreaterThan(100);
+  }
+
+  @Test
+  void aHotNameIsDividedAndItsGiantPutTogetherFromSummaries() {
+    List<Mention> giant =
+        IntStream.range(0, 12_000).mapToObj(i -> people.mention("g" + i, 0, 0)).toList();
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(16, 2, InferenceSettings.STANDARD, MODEL)) {
+      resolver.resolve(send(giant));
+      long entity = InvariantChecker.of(resolver, corpus).get("g0");
+      long[] largest = {0};
+      resolver.forEachEntity((handles, id) -> largest[0] = Math.max(largest[0], handles.length));
+      assertThat(largest[0]).as("more than one group's worth").isGreaterThan(9000);
+      assertThat(resolver.resolution().score())
+          .isGreaterThan(TestPopulation.score(MODEL, giant) / 1000 * 999);
+
+      long work = resolver.totals().get(CounterNames.WORK);
+      resolver.resolve(send(List.of(people.mention("one more", 0, 0))));
+      assertThat(resolver.totals().get(CounterNames.WORK) - work).isLessThan(500);
+      assertThat(InvariantChecker.of(resolver, corpus)).containsEntry("g0", entity);
+    }
+  }
+
+  @Test
+  void aGiantIsRevisedAndRescoredWithoutItsHomeBeingSentEveryMention() {
+    Map<String, String> attrs = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+    List<Mention> giant = new ArrayList<>();
+    List<Mention> revised = new ArrayList<>();
+    for (int i = 0; i < 12_000; i++) {
+      giant.add(person("g" + i, "Maria Okafor", attrs));
+      revised.add(
+          new Mention(
+              "g" + i, null, Mention.Type.PERSON, "Maria A. Okafor", attrs, null, 1, Map.of()));
+    }
+    try (InMemoryResolver resolver = new InMemoryResolver(4, 2, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(send(people.mentions("m", 3000, 700)));
+      resolver.resolve(send(giant));
+      long entity = InvariantChecker.of(resolver, corpus).get("g0");
+      AtomicInteger most = new AtomicInteger();
+      resolver.intercept(
+          stage ->
+              (shard, mail, tally) -> {
+                mail.byKey(
+                    MessageChannels.REVISIONS,
+                    SummaryRevision::read,
+                    (home, sent) -> {
+                      sent.removeIf(SummaryRevision::withdraws);
+                      most.accumulateAndGet(sent.size(), Math::max);
+                    });
+                stage.run(shard, mail, tally);
+              });
+      resolver.advance(send(revised), true);
+      InvariantChecker.of(resolver, corpus);
+      resolver.resolve(source(List.of()));
+      Map<String, Long> after = InvariantChecker.of(resolver, corpus);
+      assertThat(giant).allMatch(mention -> after.get(mention.id()) == entity);
+      assertThat(resolver.resolution().generation()).as("after two refits").isZero();
+      assertThat(most.get()).isBetween(1, 5000);
+    }
+  }
+
+  @Test
+  void thePiecesOfAGiantAllMeetThoughEachMergeGainsLittle() {
+    Map<String, String> attrs = Map.of("birth_date", "1971-04-09", "city", "Leeds");
+    List<Mention> same =
+        IntStream.range(0, 70_000).mapToObj(i -> person("m" + i, "Maria Okafor", attrs)).toList();
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(16, 2, InferenceSettings.STANDARD, MODEL)) {
+      assertThat(resolver.resolve(source(same)).entities()).isOne();
+    }
+  }
+
+  @Test
+  void newEvidenceJoinsOldEntitiesAndTheLargerKeepsItsId() {
+    Map<String, String> first = Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+    Map<String, String> second = Map.of("address", "17 polwicksen Road", "city", "dorgan");
+    Map<String, String> both = new HashMap<>(first);
+    both.putAll(second);
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(8, 2, InferenceSettings.STANDARD, MODEL)) {
+      List<Mention> old = new ArrayList<>();
+      List.of("a1", "a2", "a3").forEach(id -> old.add(person(id, "Maria Okafor", first)));
+      List.of("b1", "b2").forEach(id -> old.add(person(id, "M. Okafo", second)));
+      resolver.resolve(send(old));
+      Map<String, Long> before = InvariantChecker.of(resolver, corpus);
+      assertThat(new HashSet<>(before.values())).hasSize(2);
+
+      resolver.resolve(
+          send(List.of(person("c1", "M. Okafo", both), person("c2", "Maria Okafor", both))));
+      assertThat(InvariantChecker.of(resolver, corpus).values()).containsOnly(before.get("a1"));
+      assertThat(InvariantChecker.follow(before.get("b1"), resolver)).isEqualTo(before.get("a1"));
+    }
+  }
+
+  @Test
+  void revisionsAndConflictsEndTheSameInAnyOrderAndNothingIsDropped() {
+    List<Mention> bodies = new ArrayList<>();
+    for (int revision = 0; revision < 2; revision++) {
+      for (String name : List.of("Ann", "Bob", "Cy")) {
+        bodies.add(
+            new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of()));
+      }
+    }
+    List<Mention> sent = new ArrayList<>(bodies);
+    sent.addAll(bodies);
+    for (int order = 0; order < 20; order++) {
+      Collections.shuffle(sent, random);
+      try (InMemoryResolver resolver =
+          new InMemoryResolver(2, 1, InferenceSettings.STANDARD, MODEL)) {
+        for (int from = 0; from < sent.size(); from += 3) {
+          resolver.resolve(source(sent.subList(from, from + 3)));
+        }
+        ShardLookup lookup = resolver.at(ShardLookup.keyOf("x"));
+        assertThat(lookup.mention(lookup.handleOf("x"))).isEqualTo(bodies.get(3));
+        assertThat(resolver.resolution().conflicts()).isEqualTo(4);
+        assertThat(resolver.conflicts())
+            .containsExactlyInAnyOrder(bodies.get(1), bodies.get(2), bodies.get(4), bodies.get(5));
+      }
+    }
+  }
+
+  private static Mention person(String id, String name, Map<String, String> attrs) {
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  /** Known mentions that now name someone else, and now and then a company. */
+  private List<Mention> revisions(int count) {
+    List<Mention> known = new ArrayList<>(corpus.values());
+    Collections.shuffle(known, random);
+    List<Mention> revised = new ArrayList<>();
+    for (Mention old : known.subList(0, count)) {
+      Mention next = people.mention(old.id(), random.nextInt(50), old.revision() + 1);
+      Mention.Type type = random.nextInt(8) == 0 ? Mention.Type.COMPANY : next.type();
+      revised.add(
+          new Mention(
+              next.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of()));
+    }
+    return revised;
+  }
+
+  private MentionInput send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return source(mentions);
+  }
+}

@@ -1,0 +1,127 @@
+package coref.inference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.blocking.BlockingIndexRow;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.model.Decision;
+import coref.model.factors.ConstraintFactor;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks everything that is stored against everything else, and against the raw mentions. */
+public final class InvariantChecker {
+  private InvariantChecker() {}
+
+  /** Returns each mention's entity. */
+  public static Map<String, Long> of(InMemoryResolver resolver, Map<String, Mention> expected) {
+    return of(resolver, expected, Set.of());
+  }
+
+  static Map<String, Long> of(
+      InMemoryResolver resolver, Map<String, Mention> expected, Set<Decision> standing) {
+    ResolutionState resolution = resolver.resolution();
+    Map<String, Long> entityOf = new HashMap<>();
+    Map<Long, Set<Long>> holders = new HashMap<>();
+    Map<Long, Long> mentionsOf = new HashMap<>();
+    List<Long> scores = new ArrayList<>();
+    resolver.forEachEntity(
+        (handles, entity) -> {
+          List<Mention> mentions =
+              Arrays.stream(handles)
+                  .mapToObj(handle -> resolver.at(handle).mention(handle))
+                  .toList();
+          for (Mention mention : mentions) {
+            assertThat(mention).isEqualTo(expected.get(mention.id()));
+            assertThat(mention.type()).isEqualTo(mentions.get(0).type());
+            assertThat(entityOf.put(mention.id(), entity)).as("a second entity").isNull();
+          }
+          scores.add(
+              TestPopulation.score(resolver.model(), mentions)
+                  + scoreOf(standing, entity, entityOf));
+          checkAssignments(entity, resolver);
+          ShardLookup home = resolver.at(entity);
+          byte[] row = home.rows().get(home.tables().entities(), entity);
+          StoredEntity stored = new StoredEntity(entity, row, resolver.model(), 0);
+          assertThat(stored.summary().score())
+              .isEqualTo(UnpackedEntity.of(stored.parts(), resolver.model()).summary().score())
+              .isEqualTo(scores.get(scores.size() - 1));
+          for (MoveUnit part : stored.parts()) {
+            for (long key : part.keys()) {
+              holders.computeIfAbsent(key, absent -> new HashSet<>()).add(entity);
+              mentionsOf.merge(key, part.size(), Long::sum);
+            }
+          }
+        });
+    assertThat(entityOf).hasSameSizeAs(expected);
+    assertThat(resolution.mentions()).isEqualTo(expected.size());
+    assertThat(resolution.entities()).isEqualTo(scores.size());
+    assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
+    holders.forEach((key, entities) -> checkBlock(key, entities, mentionsOf.get(key), resolver));
+    return entityOf;
+  }
+
+  private static long scoreOf(Set<Decision> standing, Long entity, Map<String, Long> entityOf) {
+    return standing.stream()
+        .filter(one -> one.mentions().stream().map(entityOf::get).allMatch(entity::equals))
+        .mapToLong(
+            one ->
+                one.kind() == Decision.Kind.SAME
+                    ? ConstraintFactor.WEIGHT
+                    : -ConstraintFactor.WEIGHT)
+        .sum();
+  }
+
+  /** The entity that an id leads to. */
+  public static long follow(long id, InMemoryResolver resolver) {
+    while (resolver.at(id).members(id) == null) {
+      id = resolver.at(id).successor(id);
+      assertThat(id).as("a retired id's successor").isNotEqualTo(EntityIds.NONE);
+    }
+    return id;
+  }
+
+  private static void checkAssignments(long entity, InMemoryResolver resolver) {
+    EntityMembers members = resolver.at(entity).members(entity);
+    assertThat(resolver.at(entity).successor(entity)).isEqualTo(EntityIds.NONE);
+    checkAssignments(members.handles(), new Assignment(entity, EntityIds.NONE), resolver);
+    for (EntityMembers.MemberPage page : members.pages()) {
+      long[] handles = resolver.at(page.id()).page(page.id());
+      assertThat(handles).hasSize(page.size());
+      checkAssignments(handles, new Assignment(entity, page.id()), resolver);
+    }
+  }
+
+  private static void checkAssignments(
+      long[] handles, Assignment expected, InMemoryResolver resolver) {
+    for (long handle : handles) {
+      assertThat(resolver.at(handle).assignment(handle)).isEqualTo(expected);
+    }
+  }
+
+  private static void checkBlock(
+      long key, Set<Long> entities, long mentions, InMemoryResolver resolver) {
+    ShardLookup index = resolver.at(key);
+    BlockingIndexRow block =
+        BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of());
+    assertThat(block.holders()).isLessThanOrEqualTo(entities.size());
+    if (mentions <= BlockingIndexRow.CAP / 2) {
+      assertThat(block.holders()).as("of a block that was never full").isEqualTo(entities.size());
+    }
+    assertThat(block.listed()).allMatch(posting -> entities.contains(posting.entity()));
+  }
+}

@@ -1,0 +1,54 @@
+package coref.inference.stages.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.TestPopulation;
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.Shard;
+import coref.model.mentions.Mention;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class AdmitMentionsStageTest {
+  private static final int LONG = 100_000;
+
+  @Test
+  void aLongBodyIsNotReadAgainForEachOfItsRivals() {
+    List<Mention> bodies = new ArrayList<>(List.of(body("A".repeat(LONG), 1000)));
+    for (int i = 0; i < 1000; i++) {
+      bodies.add(body("B" + i, 1000));
+      bodies.add(body("C", i));
+    }
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      workers.run(new ReadMentionsStage(TestPopulation.source(bodies), Integer.MAX_VALUE, null));
+      Counters tally =
+          workers.run(
+              (shard, mail, sums) ->
+                  new AdmitMentionsStage(0).run(metered(shard, sums), mail, sums));
+      assertThat(tally.get(CounterNames.CONFLICTS)).isEqualTo(1000);
+      assertThat(tally.get("read")).isLessThan(5 * LONG);
+    }
+  }
+
+  private static Mention body(String name, long revision) {
+    return new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of());
+  }
+
+  /** The shard, tallying the bytes of the rows that it returns. */
+  private static Shard metered(Shard shard, Counters tally) {
+    return (Shard)
+        Proxy.newProxyInstance(
+            Shard.class.getClassLoader(),
+            new Class<?>[] {Shard.class},
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(shard, arguments);
+              tally.add("read", result instanceof byte[] row ? row.length : 0);
+              return result;
+            });
+  }
+}

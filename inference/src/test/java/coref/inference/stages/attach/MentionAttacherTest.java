@@ -1,0 +1,152 @@
+package coref.inference.stages.attach;
+
+import static coref.inference.TestPopulation.MODEL;
+import static coref.inference.TestPopulation.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.InvariantChecker;
+import coref.inference.TestPopulation;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.blocking.BlockingIndexRow;
+import coref.inference.blocking.BlockingKeyUpdates;
+import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
+import coref.inference.blocking.BlockingKeyUpdates.Operation;
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.MentionInput;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class MentionAttacherTest {
+  private static final Map<String, String> MARIA =
+      Map.of("identifier", "40417735", "birth_date", "1961-03-14");
+
+  private final TestPopulation people = new TestPopulation(15);
+  private final Map<String, Mention> corpus = new HashMap<>();
+  private final InMemoryResolver resolver =
+      new InMemoryResolver(8, 2, InferenceSettings.STANDARD, MODEL);
+  private final List<String> stages = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    resolver.close();
+  }
+
+  @Test
+  void aMentionThatPlainlyJoinsAnOldEntityIsNeverAnEntityItself() {
+    resolver.resolve(send(marias("old", 4)));
+    long entity = InvariantChecker.of(resolver, corpus).get("old0");
+    AtomicInteger retired = countMessages(MessageChannels.ENTITIES);
+    resolver.resolve(send(marias("new", 1)));
+    assertThat(InvariantChecker.of(resolver, corpus)).containsEntry("new0", entity);
+    assertThat(retired).hasValue(0);
+  }
+
+  @Test
+  void anEntityThatGrowsToANewRankIsListedWithItUnderAllOfItsKeys() {
+    resolver.resolve(send(marias("old", 7)));
+    resolver.resolve(send(marias("new", 1)));
+    for (long hash : MODEL.summarize(corpus.get("old0")).keys()) {
+      long key = Sharding.shortKey(hash);
+      ShardLookup index = resolver.at(key);
+      assertThat(
+              BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of()).listed())
+          .map(KeyUpdate::rank)
+          .containsExactly(BlockingKeyUpdates.rank(8));
+    }
+  }
+
+  @Test
+  void aMentionJoinsAnEntityThatIsRevisedInTheSameEpoch() {
+    resolver.resolve(send(marias("old", 4)));
+    long entity = InvariantChecker.of(resolver, corpus).get("old0");
+    List<Mention> day = new ArrayList<>(marias("new", 1));
+    day.add(new Mention("old3", null, Mention.Type.COMPANY, "Acme", Map.of(), null, 1, Map.of()));
+    resolver.resolve(send(day));
+    assertThat(InvariantChecker.of(resolver, corpus))
+        .containsEntry("new0", entity)
+        .doesNotContainEntry("old3", entity);
+  }
+
+  /**
+   * {@link coref.inference.stages.rounds.SelectCandidatesStage} leaves out weak candidates while
+   * attaching, and relies on this.
+   */
+  @Test
+  void aMentionThatJoinsNobodyProbesAgainByAllOfItsKeys() {
+    resolver.resolve(send(marias("old", 4)));
+    Mention stranger = people.mention("stranger", 9000, 0);
+    AtomicInteger probes = new AtomicInteger();
+    resolver.intercept(
+        stage ->
+            (shard, mail, tally) -> {
+              mail.each(
+                  MessageChannels.POSTINGS,
+                  (key, message) -> {
+                    KeyUpdate posting = KeyUpdate.read(message);
+                    if (posting.news() == Operation.ADDS && posting.probes(Long.MAX_VALUE)) {
+                      probes.incrementAndGet();
+                    }
+                  });
+              stage.run(shard, mail, tally);
+            });
+    assertThat(resolver.resolve(send(List.of(stranger))).entities()).isEqualTo(2);
+    assertThat(probes).hasValue(MODEL.summarize(stranger).keys().length);
+  }
+
+  @Test
+  void aDayTakesOneRoundAndTheNextEpochProbesForWhatItLeft() {
+    resolver.resolve(send(people.mentions("m", 12_000, 4000)));
+    resolver.observe(stage -> stages.add(stage.name()));
+    assertThat(resolver.advance(send(people.mentions("day", 1500, 4000)), false).settled())
+        .isTrue();
+    assertThat(stages).hasSizeLessThanOrEqualTo(14).containsOnlyOnce("SampleSuperEntitiesStage");
+    InvariantChecker.of(resolver, corpus);
+
+    long offers = resolver.totals().get(CounterNames.OFFERS);
+    resolver.advance();
+    assertThat(resolver.totals().get(CounterNames.OFFERS)).isGreaterThan(offers);
+    InvariantChecker.of(resolver, corpus);
+  }
+
+  @Test
+  void theMentionsOfAVeryLargeEntityAreNotOfferedToItOneByOne() {
+    resolver.resolve(send(marias("old", 12_000)));
+    AtomicInteger offers = countMessages(MessageChannels.OFFERS);
+    assertThat(resolver.resolve(send(marias("new", 10_000))).entities()).isOne();
+    assertThat(offers.get()).isBetween(1, 100);
+  }
+
+  private AtomicInteger countMessages(int channel) {
+    AtomicInteger count = new AtomicInteger();
+    resolver.intercept(
+        stage ->
+            (shard, mail, tally) -> {
+              mail.each(channel, (key, message) -> count.incrementAndGet());
+              stage.run(shard, mail, tally);
+            });
+    return count;
+  }
+
+  private static List<Mention> marias(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> new Mention(prefix + i, null, Mention.Type.PERSON, "Maria Okafor", MARIA, null))
+        .toList();
+  }
+
+  private MentionInput send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return source(mentions);
+  }
+}

@@ -1,0 +1,75 @@
+package coref.inference.stages.fitting;
+
+import static coref.inference.TestPopulation.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.stages.admission.ReadMentionsStage;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One shared identifier, in a corpus whose other mentions are only counted. */
+final class DetectCommonValuesStageTest {
+  private static final long DAY = 100_000_000;
+
+  private final InMemoryWorkers workers = new InMemoryWorkers(2, 1);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long corpus;
+  private int sent;
+
+  @AfterEach
+  void close() {
+    workers.close();
+  }
+
+  @Test
+  void aValueThatGrowsWithTheCorpusWaitsForARefit() {
+    for (int day = 0; day < 40; day++) {
+      assertThat(isReported(300, DAY)).as("day %d", day).isFalse();
+    }
+    assertThat(DetectCommonValuesStage.underrated(workers).size()).isOne();
+  }
+
+  @Test
+  void aFloodIsReportedAtOnceInACorpusOfAnySize() {
+    assertThat(isReported(20, 30 * DAY)).isFalse();
+    assertThat(isReported(5000, DAY)).isTrue();
+  }
+
+  @Test
+  void aTrickleIsReportedAcrossSmallEpochs() {
+    assertThat(isReported(200, 30 * DAY)).isFalse();
+    assertThat(isReported(20, 1000)).isFalse();
+    boolean reported = false;
+    for (int epoch = 0; epoch < 30; epoch++) {
+      reported |= isReported(20, 1000);
+    }
+    assertThat(reported).isTrue();
+  }
+
+  /** Runs an epoch of so many mentions, some of which are strangers with the identifier. */
+  private boolean isReported(int holders, long mentions) {
+    List<Mention> strangers = new ArrayList<>();
+    for (int i = 0; i < holders; i++) {
+      StringBuilder name = new StringBuilder("Maria ");
+      random.ints(9, 'a', 'z' + 1).forEach(name::appendCodePoint);
+      Map<String, String> attrs = Map.of("identifier", "QX7741203");
+      strangers.add(
+          new Mention("m" + sent++, null, Mention.Type.PERSON, name.toString(), attrs, null));
+    }
+    workers.run(
+        new ReadMentionsStage(
+            source(strangers),
+            Long.MAX_VALUE,
+            new DetectCommonValuesStage.ModelToCheck(null, null)));
+    Counters tally = workers.run(new DetectCommonValuesStage(corpus, corpus + mentions, 1));
+    corpus += mentions;
+    return !DetectCommonValuesStage.reported(tally).isEmpty();
+  }
+}

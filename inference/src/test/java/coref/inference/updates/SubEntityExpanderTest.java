@@ -1,0 +1,144 @@
+package coref.inference.updates;
+
+import static coref.inference.TestPopulation.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.InvariantChecker;
+import coref.inference.TestPopulation;
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.attach.InitialClusteringStage;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.inference.superentities.NewMention;
+import coref.inference.superentities.SuperEntity;
+import coref.inference.superentities.SuperEntityMember;
+import coref.inference.superentities.SuperEntityWorker;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Strangers who were sealed into one entity, however they got there. */
+final class SubEntityExpanderTest {
+  private final TestPopulation people = new TestPopulation(TestPopulation.seed());
+  private final Map<String, Mention> corpus = new HashMap<>();
+  private final InMemoryResolver resolver =
+      new InMemoryResolver(1, 1, InferenceSettings.STANDARD, null);
+
+  @BeforeEach
+  void settleOnABase() {
+    resolver.resolve(send(people.mentions("base", 2000, 600)));
+  }
+
+  @AfterEach
+  void close() {
+    resolver.close();
+  }
+
+  @Test
+  void comeApartOnceTheEntityGrowsByContradictions() {
+    fuse(strangers(0, 30), null);
+    fuse(strangers(30, 130), InvariantChecker.of(resolver, corpus).get("s0"));
+    assertThat(resolver.resolution().settled()).isFalse();
+    resolver.resolve(source(List.of()));
+    assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
+  @Test
+  void comeApartAtARefit() {
+    // As companies they share no key with the base. One that joined them would unseal them sooner.
+    fuse(strangers(0, 130).stream().map(SubEntityExpanderTest::asCompany).toList(), null);
+    resolver.resolve(source(List.of()));
+    assertThat(entitiesOfStrangers()).as("before").isLessThan(30);
+    resolver.advance(source(List.of()), true);
+    resolver.resolve(source(List.of()));
+    assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
+  @Test
+  void comeApartOnceTheSearchHasSplitTheirSubEntities() {
+    fuse(strangers(0, 130), null);
+    long entity = InvariantChecker.of(resolver, corpus).get("s0");
+    Stage restless =
+        (shard, mail, tally) ->
+            shard.put(
+                InferenceTables.RESTLESS, entity, new ByteWriter().longs(new long[0]).toBytes());
+    resolver.intercept(
+        stage -> stage instanceof InitialClusteringStage ? restless.then(stage) : stage);
+    resolver.advance();
+    resolver.intercept(stage -> stage);
+    resolver.advance();
+    assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
+  /** Sends the mentions, and puts them all into a new entity or the given one, with no search. */
+  private void fuse(List<Mention> mentions, Long entity) {
+    resolver.intercept(
+        stage -> stage instanceof InitialClusteringStage real ? fusing(real, entity) : stage);
+    resolver.advance(send(mentions), false);
+    resolver.intercept(stage -> stage);
+  }
+
+  private static Stage fusing(InitialClusteringStage real, Long entity) {
+    return (shard, mail, tally) -> {
+      // A new entity does not look for candidates, so that no round samples it.
+      RoundContext context =
+          real.context()
+              .with(
+                  entity == null
+                      ? RoundContext.BlockingMode.RESCORING
+                      : RoundContext.BlockingMode.LISTING);
+      SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
+      List<StoredEntity> before = entity == null ? List.of() : List.of(owner.load(entity));
+      List<MoveUnit> parts = new ArrayList<>();
+      for (StoredEntity old : before) {
+        owner.discount(old);
+        parts.addAll(old.parts());
+      }
+      mail.each(
+          MessageChannels.ARRIVALS,
+          (home, in) -> parts.add(NewMention.read(in).toPart(owner.model())));
+      mail.each(
+          MessageChannels.VISITS,
+          (host, in) -> parts.add(SuperEntityMember.read(in).toArrival().toPart(owner.model())));
+      List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, owner.model()));
+      owner.keep(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));
+      owner.report(tally);
+    };
+  }
+
+  private List<Mention> strangers(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> people.mention("s" + i, 9000 + i, 0)).toList();
+  }
+
+  private static Mention asCompany(Mention person) {
+    return new Mention(
+        person.id(), null, Mention.Type.COMPANY, person.name(), person.attrs(), null);
+  }
+
+  private long entitiesOfStrangers() {
+    return InvariantChecker.of(resolver, corpus).entrySet().stream()
+        .filter(assigned -> assigned.getKey().startsWith("s"))
+        .map(Map.Entry::getValue)
+        .distinct()
+        .count();
+  }
+
+  private MentionInput send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return source(mentions);
+  }
+}

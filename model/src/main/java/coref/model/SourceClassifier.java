@@ -1,0 +1,144 @@
+package coref.model;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.features.AttributeKeys;
+import coref.model.fitting.SourceClustering;
+import coref.model.fitting.SourceProfile;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Tells which kind of source a mention comes from, so that each kind can have weights of its own.
+ * Pooled with a large register, a small source's everyday words would look rare, and its typos
+ * would look like the register's relatives.
+ *
+ * <p>Sources are not labelled. They are told by a mention's <i>layout</i>: the keys that it has and
+ * the length of its context, as the bits of a long. Each type of mention has a classifier over
+ * those bits, which {@link SourceClustering} learns. Source 0 is the type's largest.
+ */
+public final class SourceClassifier {
+  /** In characters: a layout has a bit for each of these that its context reaches. */
+  private static final int[] CONTEXT_LENGTHS = {1, 64, 128, 256, 512, 1024};
+
+  /** The bit of all keys that have none of their own. */
+  private static final int OTHER_KEY = 0;
+
+  private static final int FIRST_KEY = 1 + CONTEXT_LENGTHS.length;
+
+  /** Every mention has source 0. */
+  public static final SourceClassifier ONE = of(List.of());
+
+  private final List<String> keys;
+  private final Map<String, Integer> bits = new HashMap<>();
+
+  /** By type, then by source. */
+  private final List<List<SourceProfile>> profiles = new ArrayList<>();
+
+  private SourceClassifier(List<String> keys) {
+    this.keys = keys;
+    keys.forEach(key -> bits.put(key, FIRST_KEY + bits.size()));
+  }
+
+  /** Finds the sources of a sample. The result depends on the order of its mentions. */
+  static SourceClassifier of(List<Mention> sample) {
+    SourceClassifier sources = new SourceClassifier(commonestKeys(sample));
+    for (Mention.Type type : Mention.Type.values()) {
+      List<Mention> mentions = sample.stream().filter(mention -> mention.type() == type).toList();
+      sources.profiles.add(SourceClustering.profiles(mentions, sources::layout));
+    }
+    return sources;
+  }
+
+  private static List<String> commonestKeys(List<Mention> sample) {
+    Map<String, Integer> counts = new HashMap<>();
+    for (Mention mention : sample) {
+      mention
+          .attrs()
+          .forEach((key, value) -> counts.merge(AttributeKeys.canonical(key), 1, Integer::sum));
+    }
+    return counts.keySet().stream()
+        .sorted(Comparator.<String>comparingInt(key -> -counts.get(key)).thenComparing(key -> key))
+        .limit(Long.SIZE - FIRST_KEY)
+        .toList();
+  }
+
+  /** How many sources the type with the most has. */
+  public int count() {
+    return profiles.stream().mapToInt(List::size).max().orElseThrow();
+  }
+
+  int count(Mention.Type type) {
+    return profiles.get(type.ordinal()).size();
+  }
+
+  /** The number of the mention's source. */
+  public int of(Mention mention) {
+    List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
+    return candidates.size() == 1 ? 0 : SourceProfile.likeliest(candidates, layout(mention));
+  }
+
+  /** Whether the sample had mentions that were laid out like this one, or less usually. */
+  boolean isFamiliar(Mention mention) {
+    long layout = layout(mention);
+    List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
+    return candidates.get(SourceProfile.likeliest(candidates, layout)).isFamiliar(layout);
+  }
+
+  /** Whether the sample had a mention with just this layout. */
+  public boolean hasSeen(Mention mention) {
+    long layout = layout(mention);
+    return profiles.get(mention.type().ordinal()).stream().anyMatch(source -> source.had(layout));
+  }
+
+  /** By Good-Turing: the share of further mentions of these sources that are not seen. */
+  public double unseenShare() {
+    return profiles.stream().flatMap(List::stream).mapToDouble(SourceProfile::seenOnce).sum()
+        / (1 + profiles.stream().flatMap(List::stream).mapToLong(SourceProfile::mentions).sum());
+  }
+
+  private long layout(Mention mention) {
+    long layout = 0;
+    for (String key : mention.attrs().keySet()) {
+      Integer bit = bits.get(key);
+      layout |=
+          1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.canonical(key), OTHER_KEY));
+    }
+    int length = mention.context() == null ? 0 : mention.context().length();
+    for (int i = 0; i < CONTEXT_LENGTHS.length && length >= CONTEXT_LENGTHS[i]; i++) {
+      layout |= 2L << i;
+    }
+    return layout;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.varint(keys.size());
+    keys.forEach(out::string);
+    for (List<SourceProfile> ofType : profiles) {
+      out.varint(ofType.size());
+      ofType.forEach(profile -> profile.writeTo(out));
+    }
+  }
+
+  public static SourceClassifier read(ByteReader in) {
+    List<String> keys = new ArrayList<>();
+    for (int left = in.items(); left > 0; left--) {
+      keys.add(in.string());
+    }
+    SourceClassifier sources = new SourceClassifier(keys);
+    for (int type = 0; type < Mention.Type.values().length; type++) {
+      List<SourceProfile> ofType = new ArrayList<>();
+      for (int left = in.items(); left > 0; left--) {
+        ofType.add(SourceProfile.read(in));
+      }
+      Objects.checkIndex(ofType.size() - 1, SourceClustering.MAX_SOURCES);
+      sources.profiles.add(ofType);
+    }
+    return sources;
+  }
+}

@@ -1,0 +1,229 @@
+package coref.model;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.ParsedName;
+import coref.model.features.WordNormalizer;
+import coref.model.fitting.GroupReservoir;
+import coref.model.fitting.NameVariantSample;
+import coref.model.fitting.SampledMention;
+import coref.model.fitting.WeightEstimator;
+import coref.model.fitting.WordCounts;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * A bounded view of a corpus, to fit a model on. It depends on the set of mentions offered, not on
+ * their order.
+ *
+ * <p>It has three parts. A uniform one shows how common each value is, but in a large corpus hardly
+ * ever holds two mentions of one entity. The second takes whole <i>clans</i> (all who have one
+ * family name, or one first word), and shows how an entity's mentions differ, and how relatives do.
+ * The third has only {@linkplain NameVariantSample names}.
+ */
+public final class TrainingSample {
+  private static final int UNIFORM = 40_000;
+  private static final int BY_CLAN = 15_000;
+  private static final int PER_CLAN = 400;
+  private static final int BY_PERSON = 80_000;
+
+  /** If one mention in so many is drawn, an unlisted word may have a hundred mentions. */
+  private static final int THIN = 50;
+
+  /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
+  private static final int MOST_BYTES = 1 << 13;
+
+  private static final int MOST_CONTEXT = 2500;
+
+  private final long[] offered = new long[Mention.Type.values().length];
+  private final GroupReservoir uniform;
+  private final GroupReservoir clans;
+  private final NameVariantSample variants;
+  private WordCounts words = new WordCounts();
+
+  /**
+   * An empty sample of one of {@code parts} equal, random shares of a corpus. All parts together
+   * take about as many bytes as a sample of the whole.
+   */
+  public TrainingSample(int parts) {
+    uniform = new GroupReservoir(share(UNIFORM, parts), 1);
+    clans = new GroupReservoir(share(BY_CLAN, parts), share(PER_CLAN, parts));
+    variants = new NameVariantSample(share(BY_PERSON, parts), share(PER_CLAN, parts));
+  }
+
+  /** With room for chance, so that the parts nearly always hold all that the whole would. */
+  private static int share(int whole, int parts) {
+    double mean = (double) whole / parts;
+    return parts == 1 ? whole : (int) (mean + 4 * Math.sqrt(mean) + 2);
+  }
+
+  public void offer(Mention mention) {
+    offer(mention, () -> mention);
+  }
+
+  /** Offers a mention in its binary form, of which no more is decoded than the sample needs. */
+  public void offer(byte[] mention) {
+    offer(
+        Mention.readHead(new ByteReader(mention)), () -> Mention.readFrom(new ByteReader(mention)));
+  }
+
+  private void offer(Mention mention, Supplier<Mention> whole) {
+    offered[mention.type().ordinal()]++;
+    // Shards are ranges of the id's hash, and must not be ranges of this one.
+    long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
+    ParsedName name = ParsedName.of(mention);
+    long clan = clanOf(mention.type(), name);
+    if (mention.type() == Mention.Type.PERSON) {
+      variants.offer(whole.get(), name.words());
+    }
+    if (uniform.wants(id) || clans.wants(clan)) {
+      ByteWriter out = new ByteWriter(512);
+      trimmed(whole.get()).writeTo(out);
+      if (out.size() <= MOST_BYTES) {
+        byte[] bytes = out.toBytes();
+        uniform.offer(id, 0, bytes);
+        // A clan that is too large keeps whole names, so that its entities stay whole.
+        long words =
+            WordNormalizer.sound(name.words().get(0) + name.words().get(name.words().size() - 1));
+        clans.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
+      }
+    }
+  }
+
+  private static long clanOf(Mention.Type type, ParsedName name) {
+    return Hashes.of(type.ordinal(), WordNormalizer.sound(name.clan(type == Mention.Type.PERSON)));
+  }
+
+  /** Whether a sample with this {@link #clanLimit} wants the mention's clan. */
+  public static boolean isBelow(long clanLimit, Mention mention) {
+    return clanOf(mention.type(), ParsedName.of(mention)) < clanLimit;
+  }
+
+  /** It takes no clan with this hash or a higher one, whatever more is offered. */
+  public long clanLimit() {
+    return clans.limit();
+  }
+
+  /** Only what the features are read from. */
+  private static Mention trimmed(Mention mention) {
+    String context = mention.context();
+    if (context != null && context.length() > MOST_CONTEXT) {
+      context = context.substring(0, MOST_CONTEXT);
+    }
+    return new Mention(
+        mention.id(), mention.doc(), mention.type(), mention.name(), mention.attrs(), context);
+  }
+
+  /** Adds the sample of a disjoint share, as written by {@link #toBytes}. */
+  public void merge(byte[] part) {
+    ByteReader in = new ByteReader(part);
+    for (int type = 0; type < offered.length; type++) {
+      offered[type] += in.varint();
+    }
+    uniform.merge(in);
+    clans.merge(in);
+    variants.merge(in);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    for (long count : offered) {
+      out.varint(count);
+    }
+    uniform.writeTo(out);
+    clans.writeTo(out);
+    variants.writeTo(out);
+    return out.toBytes();
+  }
+
+  /** How many mentions were offered, kept or not. */
+  public long offered() {
+    return offered[0] + offered[1];
+  }
+
+  public long offered(Mention.Type type) {
+    return offered[type.ordinal()];
+  }
+
+  /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */
+  public boolean isThin() {
+    return offered() > THIN * UNIFORM;
+  }
+
+  /** Gives it the counts of the whole corpus. */
+  public void setWords(WordCounts words) {
+    this.words = words;
+  }
+
+  /** The weights that were fitted to it, with what the counts of the whole corpus add. */
+  Weights refine(Weights weights) {
+    Mention.Type type = weights.person() ? Mention.Type.PERSON : Mention.Type.COMPANY;
+    return words.refine(weights, type, offered[type.ordinal()]);
+  }
+
+  /** Takes the sample for one of a corpus so many times as large, which is yet to come. */
+  public void extrapolate(double times) {
+    for (int type = 0; type < offered.length; type++) {
+      offered[type] = (long) Math.ceil(offered[type] * times);
+    }
+  }
+
+  /** The mentions of the clans that it holds. Among them, namesakes crowd as in the corpus. */
+  public List<Mention> clans(Mention.Type type) {
+    return List.copyOf(new TreeMap<>(mentions(clans, type)).values());
+  }
+
+  /** The mentions that were drawn uniformly. */
+  public List<Mention> drawn() {
+    return uniform.items().stream().map(bytes -> Mention.readFrom(new ByteReader(bytes))).toList();
+  }
+
+  /** The sources that it shows. */
+  public SourceClassifier sources() {
+    Map<Long, Mention> all = new TreeMap<>();
+    for (GroupReservoir reservoir : List.of(uniform, clans)) {
+      for (byte[] bytes : reservoir.items()) {
+        Mention mention = Mention.readFrom(new ByteReader(bytes));
+        all.put(Hashes.of(mention.id()), mention);
+      }
+    }
+    return SourceClassifier.of(List.copyOf(all.values()));
+  }
+
+  /** The fit of one type's weights to this sample. */
+  WeightEstimator fit(Mention.Type type) {
+    Map<Long, Mention> drawn = mentions(uniform, type);
+    Map<Long, Mention> byClan = mentions(clans, type);
+    Map<Long, Mention> all = new TreeMap<>(drawn);
+    all.putAll(byClan);
+    List<SampledMention> observations = new ArrayList<>();
+    all.forEach(
+        (id, mention) ->
+            observations.add(
+                new SampledMention(
+                    Features.of(mention),
+                    drawn.containsKey(id),
+                    uniform.isWhole() || byClan.containsKey(id))));
+    return new WeightEstimator(
+        type == Mention.Type.PERSON, offered[type.ordinal()], observations, variants);
+  }
+
+  private static Map<Long, Mention> mentions(GroupReservoir reservoir, Mention.Type type) {
+    Map<Long, Mention> mentions = new HashMap<>();
+    for (byte[] bytes : reservoir.items()) {
+      Mention mention = Mention.readFrom(new ByteReader(bytes));
+      if (mention.type() == type) {
+        mentions.put(Hashes.of(mention.id()), mention);
+      }
+    }
+    return mentions;
+  }
+}

@@ -1,0 +1,36 @@
+package coref.model;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A {@link TrainingSample} for each of a corpus's {@link SourceClassifier}, so that a small source
+ * is fitted on as much as it would be alone.
+ */
+public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSample> samples) {
+  /** Empty samples of one of so many shares of a corpus. */
+  public TrainingSampleBySource(SourceClassifier sources, int parts) {
+    this(sources, Stream.generate(() -> new TrainingSample(parts)).limit(sources.count()).toList());
+  }
+
+  /** Offers a mention in its binary form. */
+  public void offer(byte[] mention) {
+    int source = samples.size() == 1 ? 0 : sources.of(Mention.readFrom(new ByteReader(mention)));
+    samples.get(source).offer(mention);
+  }
+
+  /** Adds the samples of a disjoint share, as written by {@link #toBytes}. */
+  public void merge(byte[] part) {
+    ByteReader in = new ByteReader(part);
+    samples.forEach(sample -> sample.merge(in.bytes()));
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    samples.forEach(sample -> out.bytes(sample.toBytes()));
+    return out.toBytes();
+  }
+}

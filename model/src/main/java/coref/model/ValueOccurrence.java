@@ -1,0 +1,54 @@
+package coref.model;
+
+import coref.model.codec.Hashes;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.WeightedValue;
+import coref.model.factors.ValueWeighting;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.WordNormalizer;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One mention's use of a name or an identifier. Uses show how many entities have a value without
+ * any partition, and so also where the search has merged them all.
+ *
+ * @param value as {@link CommonValues} lists it
+ * @param bearer differs between entities, and seldom within one: for an identifier the sound of the
+ *     family name or first word, and for a name the birth date or else the identifier
+ * @param expected how many entities the model takes to have the name, at least 1; 0 for an
+ *     identifier
+ */
+public record ValueOccurrence(long value, long bearer, long expected) {
+  /** With a null model, which expects nothing of any name, only that of the identifier. */
+  public static List<ValueOccurrence> of(Mention mention, Model model) {
+    Features features = Features.withoutFields(mention);
+    boolean person = mention.type() == Mention.Type.PERSON;
+    CommonValues common = model == null ? CommonValues.NONE : model.commonValues();
+    List<ValueOccurrence> uses = new ArrayList<>(2);
+    boolean identified =
+        features.identifier() != null && !common.ignoresIdentifier(features, person);
+    if (identified) {
+      long clan = Hashes.of(0, WordNormalizer.sound(features.name().clan(person)));
+      uses.add(new ValueOccurrence(CommonValues.identifierOf(features, person), clan, 0));
+    }
+    if (model == null) {
+      return uses;
+    }
+    Weights weights = model.weights(mention);
+    String code =
+        features.birthDate() == null && identified && weights.identifiersAreSteady()
+            ? features.identifier()
+            : features.birthDate();
+    if (code != null) {
+      WeightedValue fitted = ValueWeighting.of(SingleValuedField.NAME, features, weights);
+      double nats = common.limit(fitted, features, person, weights.unique()).nats();
+      long expected = (long) Math.ceil(StrictMath.exp(weights.unique() - nats));
+      uses.add(
+          new ValueOccurrence(CommonValues.nameOf(features, person), Hashes.of(code), expected));
+    }
+    return uses;
+  }
+}

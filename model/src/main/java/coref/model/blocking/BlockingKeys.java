@@ -1,0 +1,242 @@
+package coref.model.blocking;
+
+import coref.model.codec.Hashes;
+import coref.model.comparison.WeightedValue;
+import coref.model.factors.FrequencyClass;
+import coref.model.factors.MultiValuedFactor;
+import coref.model.factors.TokenEncoding;
+import coref.model.factors.TopicFactor;
+import coref.model.factors.Weights;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * Where the search looks for a mention's entity. What is rare is a key by itself, and what is
+ * crowded is paired with a part of the name, so that few strangers share a key and no one typo
+ * spoils them all.
+ *
+ * @param birthDate or null
+ * @param identifier or null
+ * @param topics or null
+ */
+public record BlockingKeys(
+    Weights weights,
+    WeightedValue name,
+    WeightedValue birthDate,
+    WeightedValue identifier,
+    MultiValuedFactor circumstances,
+    TopicFactor topics) {
+  /** Each is a row on disk. Only a mention with fewer than this has room for the weaker kinds. */
+  private static final int USUAL = 9;
+
+  private static final int MOST = 24;
+  private static final int TOKENS = 4;
+
+  /** Where the name alone may not lead to the entity, any value that they share has to. */
+  private static final int TOKENS_AMONG_NAMESAKES = 10;
+
+  /** Light values that are common are mostly noise, so only these heaviest may all be common. */
+  private static final int ANY_TOKENS = 6;
+
+  /** Of the heaviest values, so many are also paired with each other if the name is hot. */
+  private static final int PAIRED_TOKENS = 3;
+
+  private static final int COARSE_TOKENS = 4;
+  private static final int HASHED_TOKENS = 16;
+
+  /** And so many are also paired with the name less its last word. */
+  private static final int SHORTENED_TOKENS = 2;
+
+  // In nats: the logs of how many entities hold one of a name's keys.
+  private static final double MAYBE_ONE_MORE = -2;
+  private static final double TOO_MANY_TO_TRY = 4;
+  private static final double TOO_MANY_FOR_ONE_VALUE = 6;
+  private static final double HOT = 7;
+
+  enum Kind {
+    NAME,
+    WORD,
+    INITIAL,
+    BEGINNING,
+    IDENTIFIER,
+    DATE,
+    VALUE;
+
+    /** Odd, so that no bit of a hash is lost, and more than there are kinds for both types. */
+    private static final long KINDS = 17;
+
+    long key(long first, long second, Weights weights) {
+      return Hashes.of(first * KINDS + 2L * ordinal() + (weights.person() ? 0 : 1), second);
+    }
+  }
+
+  /** Alike for the usual ways to write one name. */
+  public long nameKey() {
+    return NameBlockingKeys.wholeKey(name.wording(), weights);
+  }
+
+  /** The first of these that the mention has: month of birth, identifier, heaviest value. */
+  public long furtherKey() {
+    if (birthDate != null || identifier != null) {
+      return birthDate != null ? Hashes.of(0, birthDate.month()) : identifier.code();
+    }
+    int[] tokens = circumstances.heaviest(1);
+    return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
+  }
+
+  /**
+   * Further keys, for a search that stores none and can tell a crowd's members apart: the clan
+   * however common it is, and the heaviest values whatever the clan, which may be mistyped or
+   * changed.
+   */
+  public long[] coarse() {
+    NameBlockingKeys named = NameBlockingKeys.of(name, weights);
+    int[] tokens = circumstances.heaviest(COARSE_TOKENS);
+    long[] keys = new long[tokens.length + 1];
+    for (int t = 0; t < tokens.length; t++) {
+      boolean common = TokenEncoding.crowding(tokens[t]) == FrequencyClass.COMMON;
+      keys[t] = Kind.VALUE.key(tokens[t], common ? named.other : 0, weights);
+    }
+    keys[tokens.length] = named.clanKey;
+    return keys;
+  }
+
+  /** Hashes of the values that keys are made from, each by itself however common it is. */
+  public int[] valueHashes() {
+    IntArrayList hashes = new IntArrayList(circumstances.heaviest(HASHED_TOKENS));
+    NameBlockingKeys named = NameBlockingKeys.of(name, weights);
+    hashes.add(Long.hashCode(named.wholeKey));
+    hashes.add(Long.hashCode(named.clanKey));
+    hashes.add(Long.hashCode(named.other));
+    if (birthDate != null) {
+      hashes.add(Long.hashCode(birthDate.code()));
+      hashes.add(Long.hashCode(furtherKey()));
+    }
+    return hashes.toIntArray();
+  }
+
+  /** The most useful first. */
+  public long[] all() {
+    NameBlockingKeys named = NameBlockingKeys.of(name, weights);
+    boolean crowded = named.isCrowded();
+    KeyList keys = new KeyList();
+    keys.add(named.wholeKey);
+    for (long key : named.aliasKeys) {
+      keys.add(key);
+    }
+    if (!crowded) {
+      keys.add(named.clanKey);
+    }
+    if (identifier != null) {
+      keys.add(Kind.IDENTIFIER.key(identifier.code(), 0, weights));
+    }
+    if (birthDate != null) {
+      long with = FrequencyClass.isRare(birthDate.nats(), weights) ? 0 : named.other;
+      keys.add(Kind.DATE.key(birthDate.month(), named.shortest(), weights));
+      keys.add(Kind.DATE.key(birthDate.code(), with, weights));
+    }
+    if (topics != null && !topics.isEmpty()) {
+      for (long word : topics.keys(TOKENS)) {
+        keys.add(Kind.VALUE.key(word, 0, weights));
+      }
+    }
+    boolean ambiguous = crowded && named.namesakes > MAYBE_ONE_MORE;
+    int[] tokens = circumstances.heaviest(ambiguous ? TOKENS_AMONG_NAMESAKES : TOKENS);
+    int commons = 0;
+    for (int t = 0; t < tokens.length; t++) {
+      if (TokenEncoding.crowding(tokens[t]) != FrequencyClass.COMMON
+          || commons++ < TOKENS
+          || t < ANY_TOKENS) {
+        keys.add(valueKey(tokens[t], named));
+      }
+    }
+    if (tokens.length > 0 && TokenEncoding.crowding(tokens[0]) != FrequencyClass.RARE) {
+      // It may be rarer than the model can tell, and then finds the entity under any name.
+      keys.add(Kind.VALUE.key(tokens[0], 0, weights));
+    }
+    if (named.fullKey != 0 && named.namesakes > FrequencyClass.FEW) {
+      keys.add(named.fullKey);
+    }
+    if (named.shortened != null && ambiguous) {
+      for (int t = 0; t < Math.min(SHORTENED_TOKENS, tokens.length); t++) {
+        keys.add(valueKey(tokens[t], named.shortened));
+      }
+    }
+    if (named.namesakes > HOT) {
+      addPairs(tokens, named, keys);
+    }
+    addWeaker(ambiguous ? new int[0] : tokens, named, keys);
+    return keys.toArray();
+  }
+
+  private long valueKey(int token, NameBlockingKeys named) {
+    return Kind.VALUE.key(token, enoughOf(named, TokenEncoding.crowding(token)), weights);
+  }
+
+  /** As little of the name as leaves few strangers who share it, and such a value too. */
+  private static long enoughOf(NameBlockingKeys named, FrequencyClass crowding) {
+    return switch (crowding) {
+      case RARE -> 0;
+      case MILD -> named.initials;
+      case HEAVY -> named.shortest();
+      case COMMON -> named.clanHolders > TOO_MANY_FOR_ONE_VALUE ? named.wholeKey : named.shortest();
+    };
+  }
+
+  /** Among thousands of namesakes, many share any one value. */
+  private void addPairs(int[] tokens, NameBlockingKeys named, KeyList keys) {
+    for (int i = 1; i < Math.min(PAIRED_TOKENS, tokens.length); i++) {
+      for (int j = 0; j < i; j++) {
+        long both = Hashes.of(0, tokens[i]) + Hashes.of(0, tokens[j]);
+        keys.add(Kind.VALUE.key(both, named.wholeKey, weights));
+      }
+    }
+    int left = birthDate == null ? 0 : PAIRED_TOKENS;
+    for (int token : tokens) {
+      if (TokenEncoding.crowding(token) == FrequencyClass.COMMON && left-- > 0) {
+        keys.add(Kind.DATE.key(birthDate.month(), Hashes.of(named.wholeKey, token), weights));
+      }
+    }
+  }
+
+  private void addWeaker(int[] tokens, NameBlockingKeys named, KeyList keys) {
+    for (long key : named.rareWordKeys) {
+      keys.addIfRoom(key);
+    }
+    keys.addIfRoom(named.beginningKey);
+    for (int token : tokens) {
+      if (TokenEncoding.crowding(token) != FrequencyClass.RARE) {
+        keys.addIfRoom(Kind.VALUE.key(token, named.other, weights));
+      }
+    }
+    if (named.clanHolders <= TOO_MANY_TO_TRY) {
+      keys.addIfRoom(named.clanKey); // Crowded, it may still be all that a bare name has.
+    }
+  }
+
+  /** The first {@link #MOST} distinct keys. */
+  private static final class KeyList {
+    private final long[] keys = new long[MOST];
+    private int size;
+
+    void add(long key) {
+      boolean wanted = size < MOST;
+      for (int i = 0; i < size && wanted; i++) {
+        wanted = keys[i] != key;
+      }
+      if (wanted) {
+        keys[size++] = key;
+      }
+    }
+
+    void addIfRoom(long key) {
+      if (size < USUAL) {
+        add(key);
+      }
+    }
+
+    long[] toArray() {
+      return size == MOST ? keys : Arrays.copyOf(keys, size);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package coref.model.comparison;
+
+import coref.model.features.EditDistance;
+
+/** Compares dates and identifiers. */
+final class CodeComparison {
+  /** A code is one slip away from some forty others, any of which a stranger may have. */
+  private static final int SLIP = WeightedValue.units(3.5);
+
+  private CodeComparison() {}
+
+  static int compareDates(ValueWords value, ValueWords leader) {
+    String a = value.first();
+    String b = leader.first();
+    int evidence = Math.min(value.weight, leader.weight);
+    if (b.startsWith(a) || a.startsWith(b)) {
+      return ValueComparison.of(
+          a.length() <= b.length() ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT, evidence);
+    }
+    int length = Math.min(a.length(), b.length());
+    if (length == 4
+        && Math.abs(Integer.parseInt(a, 0, 4, 10) - Integer.parseInt(b, 0, 4, 10)) == 1) {
+      // A year that was worked out from an age.
+      return ValueComparison.of(ComparisonLevel.TYPO, evidence);
+    }
+    if (swapsDayAndMonth(a, b) || swapsDayAndMonth(b, a)) {
+      return ValueComparison.of(ComparisonLevel.TYPO, evidence);
+    }
+    return slips(a.substring(0, length), b.substring(0, length), length / 2 - 2, evidence);
+  }
+
+  private static boolean swapsDayAndMonth(String date, String other) {
+    return date.length() == 8
+        && date.regionMatches(0, other, 0, 4)
+        && date.regionMatches(6, other, 4, 2)
+        && date.regionMatches(4, other, 6, other.length() - 6);
+  }
+
+  static int compareIdentifiers(ValueWords value, ValueWords leader) {
+    String a = value.first();
+    String b = leader.first();
+    if (a.equals(b)) {
+      return ValueComparison.of(ComparisonLevel.PART, Math.min(value.weight, leader.weight));
+    }
+    if (a.length() == b.length() && a.regionMatches(0, b, 0, a.length() - 2)) {
+      // Those who register together get neighbouring numbers.
+      return ValueComparison.CONFLICT;
+    }
+    int evidence = Math.min(value.weights[0], leader.weights[0]);
+    int link = slips(a, b, Math.min(2, a.length() / 3), evidence);
+    // In a crowded series, a near identifier is as likely another's as any other is.
+    return ValueComparison.evidence(link) == 0 ? ValueComparison.CONFLICT : link;
+  }
+
+  private static int slips(String a, String b, int most, int evidence) {
+    int slips = EditDistance.between(a, b, most);
+    if (slips > most) {
+      return ValueComparison.CONFLICT;
+    }
+    return ValueComparison.of(
+        slips == 1 ? ComparisonLevel.TYPO : ComparisonLevel.TYPOS,
+        Math.max(0, evidence - slips * SLIP));
+  }
+}

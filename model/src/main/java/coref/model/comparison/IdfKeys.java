@@ -1,0 +1,76 @@
+package coref.model.comparison;
+
+import coref.model.codec.Hashes;
+import coref.model.features.ParsedName.NameForm;
+import java.util.List;
+
+/** The tokens under which {@link IdfTable} lists the values of traits. */
+public final class IdfKeys {
+  /** The keys begin with a character that attribute keys do not. */
+  public static final String WORD = "\0word";
+
+  public static final String INITIAL = "\0initial";
+  public static final String IDENTIFIER = "\0identifier";
+
+  /**
+   * The values of all fields together, as {@link coref.model.features.TokenizedField#anywhere} has
+   * them.
+   */
+  public static final String ANYWHERE = "\0anywhere";
+
+  /** Listed if the companies' names are mostly {@linkplain NameForm#DESCRIPTIVE descriptions}. */
+  public static final long DESCRIPTIONS = Hashes.of("\0descriptions");
+
+  /** Lists by how much a family name foretells a given name, since both tell of one origin. */
+  public static final long ORIGIN = Hashes.of("\0origin");
+
+  /**
+   * Lists 1 if the source has long texts, whose words are then listed for {@link
+   * coref.model.factors.TfIdfVector}.
+   */
+  public static final long LONG_TEXTS = Hashes.of("\0texts");
+
+  /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
+  public static final long ANY_SERIES = Hashes.of("\0series");
+
+  /** Lists the log of the number of mentions that the weights were fitted for. */
+  public static final long MENTIONS = Hashes.of("\0mentions");
+
+  /** List the bonus and the penalty of {@link coref.model.factors.DocumentFactor}. */
+  public static final long SAME_IN_DOCUMENT = Hashes.of("\0same in document");
+
+  public static final long OTHER_IN_DOCUMENT = Hashes.of("\0other in document");
+
+  /** With this many strangers a slip away, a near identifier is no evidence at all. */
+  public static final double CROWDED = 2;
+
+  private IdfKeys() {}
+
+  /** Identifiers of one length and beginning. Lists how many strangers are a slip from each. */
+  public static long series(String code) {
+    int beginning = code.length() < 2 ? 0 : code.charAt(0) << 8 | code.charAt(1);
+    return Hashes.of(ANY_SERIES, (long) code.length() << 16 | beginning);
+  }
+
+  /** A date's year if the length is 4; for 6 and 8, what follows the year up to that length. */
+  public static String datePart(String digits, int length) {
+    return length == 4 ? digits.substring(0, 4) : "-" + digits.substring(4, length);
+  }
+
+  /** Lists the rarity of a {@link #datePart}. */
+  public static long date(String part) {
+    return Hashes.of(1, Hashes.of(part));
+  }
+
+  /** Listed if the date stands for "unknown". */
+  public static long placeholder(String digits) {
+    return Hashes.of(2, Hashes.of(digits));
+  }
+
+  /** A company's words, or a person's first and last name in either order. */
+  public static long wholeName(List<String> words, boolean person) {
+    return person && words.size() > 1
+        ? Hashes.of(words.get(0)) + Hashes.of(words.get(words.size() - 1))
+        : Hashes.of(String.join(" ", words));
+  }
+}

@@ -1,0 +1,332 @@
+package coref.model.comparison;
+
+import coref.model.features.Nicknames;
+import coref.model.features.ParsedName.NameForm;
+import coref.model.features.Romanization;
+import coref.model.features.WordNormalizer;
+
+/** Compares two names by pairing their words, in any order, the surest pairs first. */
+final class NameAlignment {
+  /** The doubt that one difference leaves: a slip, or words that are left out. */
+  private static final int SLIP = WeightedValue.units(2);
+
+  /** What one letter tells. Two words that differ prove no more than their common letters. */
+  private static final int LETTER = WeightedValue.units(2);
+
+  /** The share of one description that the other must have, to be a form of it. */
+  private static final double COVERED = 0.4;
+
+  private final ValueWords name;
+  private final ValueWords leader;
+  private final NameVocabulary vocabulary;
+  private final boolean person;
+
+  private final int[] nameLetters;
+  private final int[] leaderLetters;
+
+  /** Bits of the words that have no partner yet. */
+  private int looseInName;
+
+  private int looseInLeader;
+  private int doubt;
+
+  /** What a company's name pays for the words that it lacks. */
+  private int dropped;
+
+  private ComparisonLevel relation = ComparisonLevel.PART;
+
+  private NameAlignment(ValueWords name, ValueWords leader, NameVocabulary vocabulary) {
+    this.name = name;
+    this.leader = leader;
+    this.vocabulary = vocabulary;
+    person = vocabulary.person();
+    nameLetters = name.letters();
+    leaderLetters = leader.letters();
+    looseInName = (1 << name.words.length) - 1;
+    looseInLeader = (1 << leader.words.length) - 1;
+    pairEqualWords();
+    pairSplitWords();
+    pairSimilarWords();
+  }
+
+  /**
+   * The {@link ValueComparison} of one name to another, or of one to an alias that the other
+   * declares.
+   */
+  static int compare(ValueWords name, ValueWords leader, NameVocabulary vocabulary) {
+    int best = compareOne(name, leader, vocabulary);
+    // Two aliases prove nothing: every branch of a franchise trades under one name.
+    for (ValueWords alias = name.alias; alias != null; alias = alias.alias) {
+      best = closer(best, compareOne(alias, leader, vocabulary));
+    }
+    for (ValueWords alias = leader.alias; alias != null; alias = alias.alias) {
+      best = closer(best, compareOne(name, alias, vocabulary));
+    }
+    return best;
+  }
+
+  private static int closer(int link, int other) {
+    boolean rival = ValueComparison.relation(link).isRivalry();
+    if (rival != ValueComparison.relation(other).isRivalry()) {
+      return rival ? other : link;
+    }
+    return ValueComparison.evidence(other) > ValueComparison.evidence(link) ? other : link;
+  }
+
+  private static int compareOne(ValueWords name, ValueWords leader, NameVocabulary vocabulary) {
+    if (!vocabulary.person() && (isAcronym(name, leader) || isAcronym(leader, name))) {
+      return ValueComparison.of(ComparisonLevel.SPELLING, Math.min(name.weight, leader.weight) / 2);
+    }
+    NameAlignment pairs = new NameAlignment(name, leader, vocabulary);
+    if (vocabulary.person()) {
+      return pairs.link(pairs.leftoverOfPersons());
+    }
+    boolean described =
+        (name.shape == NameForm.DESCRIPTIVE || leader.shape == NameForm.DESCRIPTIVE)
+            && !name.isComplete()
+            && !leader.isComplete();
+    return described ? pairs.linkOfDescriptions() : pairs.link(pairs.leftoverOfCompanies());
+  }
+
+  /** Each writer of a description adds and drops words, so only the share in common counts. */
+  private int linkOfDescriptions() {
+    int inName = name.weightWithout(looseInName);
+    int inLeader = leader.weightWithout(looseInLeader);
+    double covered =
+        Math.max(
+            inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
+    int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
+    return ValueComparison.of(
+        covered < COVERED ? ComparisonLevel.CONFLICT : ComparisonLevel.PART,
+        (int) (shared * covered));
+  }
+
+  private int link(ComparisonLevel leftover) {
+    int whole = Math.min(name.weight, leader.weight);
+    if (leftover.isRivalry()
+        && name.length() == leader.length()
+        && name.joined().equals(leader.joined())) {
+      // A space is out of place.
+      return ValueComparison.of(ComparisonLevel.TYPO, whole);
+    }
+    int paired = Math.min(name.weightWithout(looseInName), leader.weightWithout(looseInLeader));
+    int evidence = Math.min(dropped > 0 ? whole - dropped - doubt : whole, paired - doubt);
+    ComparisonLevel worst = relation.worse(leftover);
+    boolean ofRelatives = worst == ComparisonLevel.VARIANT || worst == ComparisonLevel.CONFLICT;
+    int link = ValueComparison.of(worst, evidence);
+    return ofRelatives && !(person && shareGivenName()) ? ValueComparison.ofRelatives(link) : link;
+  }
+
+  /** Whether both first words are paired, or all words of one name. Relatives' seldom are. */
+  private boolean shareGivenName() {
+    return relation != ComparisonLevel.VARIANT
+        && (((looseInName | looseInLeader) & 1) == 0 || looseInName == 0 || looseInLeader == 0);
+  }
+
+  /** Middle names come and go. A first or last name that the other lacks tells more. */
+  private ComparisonLevel leftoverOfPersons() {
+    boolean firstLoose = ((looseInName | looseInLeader) & 1) != 0;
+    if (looseInName != 0 && looseInLeader != 0) {
+      return !firstLoose && isLastLoose(name, looseInName) && isLastLoose(leader, looseInLeader)
+          ? ComparisonLevel.RENAMING
+          : ComparisonLevel.CONFLICT;
+    }
+    if (firstLoose && name.words.length > 1 && leader.words.length > 1) {
+      return ComparisonLevel.VARIANT;
+    }
+    if (relation == ComparisonLevel.TYPOS && (looseInName | looseInLeader) != 0) {
+      // Two slips and a missing word are too many accidents: Seonju would pass for any Seung X.
+      return ComparisonLevel.LOOKALIKE;
+    }
+    return looseInName == 0 ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT;
+  }
+
+  /**
+   * One word may be all that tells two companies of a group apart. But only a name with its legal
+   * form claims to be complete: "Apex" may be short for "Apex Solar Ltd", and "Apex Ltd" is not.
+   */
+  private ComparisonLevel leftoverOfCompanies() {
+    if (looseInName != 0 && looseInLeader != 0) {
+      return (looseInName & looseInLeader & 1) != 0
+          ? ComparisonLevel.RENAMING
+          : ComparisonLevel.CONFLICT;
+    }
+    if (looseInName == 0 && looseInLeader == 0) {
+      return name.isComplete() && !leader.isComplete()
+          ? ComparisonLevel.REFINEMENT
+          : ComparisonLevel.PART;
+    }
+    return looseInName == 0
+        ? shortened(name, leader, looseInLeader, ComparisonLevel.PART)
+        : shortened(leader, name, looseInName, ComparisonLevel.REFINEMENT);
+  }
+
+  /**
+   * The words that one name lacks cost their rarity, so the corpus's boilerplate is cheap. At the
+   * end, where names are cut short, they cost half. A number tells two of a series apart. A
+   * complete name lacks nothing but a word before its brand, such as "Royal", or words after the
+   * other's legal form.
+   */
+  private ComparisonLevel shortened(
+      ValueWords shorter, ValueWords longer, int loose, ComparisonLevel ifHarmless) {
+    boolean atEnd =
+        Integer.bitCount(loose) + Integer.numberOfTrailingZeros(loose) == longer.words.length;
+    boolean harmless =
+        !shorter.isComplete() || (atEnd ? longer.shape == NameForm.CONTINUED : loose == 1);
+    double rarest = 0;
+    for (int rest = loose; rest != 0 && harmless; rest &= rest - 1) {
+      String word = longer.words[Integer.numberOfTrailingZeros(rest)];
+      harmless = !WordNormalizer.hasDigit(word);
+      rarest = Math.max(rarest, vocabulary.rarity(word));
+    }
+    if (!harmless) {
+      return ComparisonLevel.VARIANT;
+    }
+    doubt += SLIP;
+    dropped = WeightedValue.units(atEnd ? rarest / 2 : rarest);
+    return ifHarmless;
+  }
+
+  private static boolean isLastLoose(ValueWords value, int loose) {
+    return loose >> (value.words.length - 1) != 0;
+  }
+
+  private void pairEqualWords() {
+    for (int i = 0; i < name.words.length; i++) {
+      for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
+        int j = Integer.numberOfTrailingZeros(rest);
+        if (nameLetters[i] == leaderLetters[j]
+            && name.words[i].equals(leader.words[j])
+            && mayPair(i, j)) {
+          pair(1 << i, 1 << j);
+          break;
+        }
+      }
+    }
+  }
+
+  /** A first initial does not stand for a middle name, or spouses would pass for each other. */
+  private boolean mayPair(int i, int j) {
+    boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
+    return !initial
+        || (i == 0) == (j == 0)
+        || (i == 0 ? j == leader.words.length - 1 : i == name.words.length - 1);
+  }
+
+  /** "Mac Donald" and "Macdonald". */
+  private void pairSplitWords() {
+    for (int left = looseInName; left != 0; left &= left - 1) {
+      int i = Integer.numberOfTrailingZeros(left);
+      for (int rest = looseInLeader; rest != 0 && (looseInName >> i & 1) != 0; rest &= rest - 1) {
+        int j = Integer.numberOfTrailingZeros(rest);
+        if ((looseInName >> i & 3) == 3 && joins(name, i, leader.words[j])) {
+          pair(3 << i, 1 << j);
+        } else if ((looseInLeader >> j & 3) == 3 && joins(leader, j, name.words[i])) {
+          pair(1 << i, 3 << j);
+        } else if (person && (looseInName >> i & 3) == 3 && respells(name, i, leader.words[j])) {
+          pairRespelled(3 << i, 1 << j);
+        } else if (person && (looseInLeader >> j & 3) == 3 && respells(leader, j, name.words[i])) {
+          pairRespelled(1 << i, 3 << j);
+        }
+      }
+    }
+  }
+
+  private static boolean joins(ValueWords split, int at, String whole) {
+    return whole.length() == split.words[at].length() + split.words[at + 1].length()
+        && whole.startsWith(split.words[at])
+        && whole.endsWith(split.words[at + 1]);
+  }
+
+  /** "Hsiao-yun" and "Xiaoyun". */
+  private static boolean respells(ValueWords split, int at, String whole) {
+    return Romanization.areSyllablesOf(split.words[at], split.words[at + 1], whole);
+  }
+
+  private void pairRespelled(int inName, int inLeader) {
+    relation = relation.worse(ComparisonLevel.SPELLING);
+    pair(inName, inLeader);
+  }
+
+  private void pairSimilarWords() {
+    for (int left = looseInName; left != 0; left &= left - 1) {
+      int i = Integer.numberOfTrailingZeros(left);
+      for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
+        int j = Integer.numberOfTrailingZeros(rest);
+        ComparisonLevel likeness = mayPair(i, j) ? likeness(i, j) : null;
+        if (likeness != null) {
+          doubt += doubtOf(i, j, likeness);
+          // The relation's cost pays for one word's slip only.
+          doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;
+          relation = relation.worse(likeness);
+          pair(1 << i, 1 << j);
+          break;
+        }
+      }
+    }
+  }
+
+  /** How much less two similar words prove than the lighter would if they were equal. */
+  private int doubtOf(int i, int j, ComparisonLevel likeness) {
+    int slips = likeness == ComparisonLevel.TYPOS ? 2 : likeness == ComparisonLevel.TYPO ? 1 : 0;
+    int doubtful = likeness.isNoise() ? Math.max(1, slips) * SLIP : SLIP / 2;
+    int letters = Math.min(name.words[i].length(), leader.words[j].length()) - slips;
+    // A company's word may be any run of letters, and a person's is one of a stock of names.
+    int beyondLetters =
+        person ? 0 : Math.min(name.weights[i], leader.weights[j]) - LETTER * letters;
+    return Math.max(
+        0, Math.max(beyondLetters, doubtful - Math.abs(name.weights[i] - leader.weights[j])));
+  }
+
+  /** Null if the two words are unlike. What the corpus says of them overrules their letters. */
+  private ComparisonLevel likeness(int i, int j) {
+    String word = name.words[i];
+    String other = leader.words[j];
+    ComparisonLevel byLetters = mayResemble(i, j) ? WordComparison.of(word, other, person) : null;
+    byLetters = byLetters == null ? WordComparison.withoutArticle(word, other) : byLetters;
+    if (!person || word.length() == 1 || other.length() == 1) {
+      return byLetters;
+    }
+    if (vocabulary.areAliases(word, other)) {
+      return byLetters == null || byLetters.isNoise() ? ComparisonLevel.SPELLING : byLetters;
+    }
+    if (byLetters == null) {
+      return WordComparison.mayBePetName(word, other) ? ComparisonLevel.LOOKALIKE : null;
+    }
+    boolean distinct =
+        byLetters.isNoise()
+            ? vocabulary.areDistinct(word, other)
+            : vocabulary.isCommon(word.length() < other.length() ? word : other);
+    return distinct && !Nicknames.related(word, other) ? ComparisonLevel.LOOKALIKE : byLetters;
+  }
+
+  /** Rules most pairs of words out by their letters alone, which is much faster. */
+  private boolean mayResemble(int i, int j) {
+    int one = nameLetters[i];
+    int other = leaderLetters[j];
+    boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
+    boolean nicknames = (initial ? one | other : one & other) < 0;
+    // Two slips change at most four letters. Short forms keep the first.
+    return Integer.bitCount((one ^ other) << 1) <= 4
+        || name.words[i].charAt(0) == leader.words[j].charAt(0)
+        || (person && nicknames);
+  }
+
+  private void pair(int inName, int inLeader) {
+    looseInName &= ~inName;
+    looseInLeader &= ~inLeader;
+  }
+
+  private static boolean isAcronym(ValueWords acronym, ValueWords full) {
+    String letters = acronym.first();
+    if (acronym.words.length > 1 || letters.length() < 3 || letters.length() != full.words.length) {
+      return false;
+    }
+    for (int i = 0; i < letters.length(); i++) {
+      if (letters.charAt(i) != full.words[i].charAt(0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

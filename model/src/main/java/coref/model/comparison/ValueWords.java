@@ -1,0 +1,187 @@
+package coref.model.comparison;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import coref.model.features.Nicknames;
+import coref.model.features.ParsedName.NameForm;
+import java.util.Arrays;
+
+/**
+ * The words of a {@link WeightedValue} and their weights, and how they are packed.
+ *
+ * <pre>
+ * two bytes  the weight of the whole, times four, plus its {@link NameForm}
+ * each word  how many bytes its characters take; those; its weight in one byte
+ * if it has an alias, a zero and then that
+ * </pre>
+ *
+ * <p>Characters are ASCII, and two digits in a row share a byte from 128 up.
+ */
+public final class ValueWords {
+  /** The least {@link #fullness} of more than one word. */
+  static final int TWO_WORDS = 2 << 16;
+
+  private static final int HEADER = 2;
+  private static final int DIGIT_PAIRS = 128;
+  private static final int LONGEST = 127;
+  private static final int HEAVIEST = 255;
+
+  private static final NameForm[] SHAPES = NameForm.values();
+
+  public final String[] words;
+
+  /** For each word, how unlikely it is that a stranger has it too. */
+  public final int[] weights;
+
+  /** Of the whole, which may be less than its words' sum. */
+  final int weight;
+
+  public final NameForm shape;
+
+  /** The next of the other names that the mention declares, or null. */
+  public final ValueWords alias;
+
+  private int[] letters;
+
+  /** Takes the arrays over, and cuts down what would not fit when packed. */
+  public ValueWords(String[] words, int[] weights, int weight, NameForm shape, ValueWords alias) {
+    for (int i = 0; i < words.length; i++) {
+      words[i] = words[i].length() > LONGEST ? words[i].substring(0, LONGEST) : words[i];
+      weights[i] = Math.max(0, Math.min(HEAVIEST, weights[i]));
+    }
+    this.words = words;
+    this.weights = weights;
+    this.weight = Math.max(0, weight);
+    this.shape = shape;
+    this.alias = alias;
+  }
+
+  /** A single code, with what it weighs, and what a near one has in common with it. */
+  public ValueWords(String code, int weight, int near) {
+    this(new String[] {code}, new int[] {near}, weight, NameForm.PLAIN, null);
+  }
+
+  boolean isComplete() {
+    return shape == NameForm.COMPLETE || shape == NameForm.CONTINUED;
+  }
+
+  public String first() {
+    return words[0];
+  }
+
+  public String last() {
+    return words[words.length - 1];
+  }
+
+  /** The words without spaces. */
+  public String joined() {
+    return words.length == 1 ? words[0] : String.join("", words);
+  }
+
+  /** How many characters all words have. */
+  int length() {
+    int length = 0;
+    for (String word : words) {
+      length += word.length();
+    }
+    return length;
+  }
+
+  /**
+   * For each word, a bit for each of its letters, and the sign bit if it is among the nicknames.
+   */
+  int[] letters() {
+    if (letters == null) {
+      letters = new int[words.length];
+      for (int w = 0; w < words.length; w++) {
+        int bits = Nicknames.isKnown(words[w]) ? Integer.MIN_VALUE : 0;
+        for (int i = 0; i < words[w].length(); i++) {
+          bits |= 1 << (words[w].charAt(i) % 31);
+        }
+        letters[w] = bits;
+      }
+    }
+    return letters;
+  }
+
+  /** The weight of the words whose bits are not set. */
+  int weightWithout(int loose) {
+    int sum = 0;
+    for (int i = 0; i < weights.length; i++) {
+      sum += (loose >> i & 1) == 0 ? weights[i] : 0;
+    }
+    return sum;
+  }
+
+  public byte[] pack() {
+    byte[] packed = new byte[HEADER + length() + 2 * words.length];
+    packed[0] = (byte) (weight >> 6);
+    packed[1] = (byte) (weight << 2 | shape.ordinal());
+    int at = HEADER;
+    for (int w = 0; w < words.length; w++) {
+      String word = words[w];
+      int start = at++;
+      for (int i = 0; i < word.length(); i++) {
+        int c = word.charAt(i);
+        if (c <= '9' && i + 1 < word.length() && word.charAt(i + 1) <= '9') {
+          c = DIGIT_PAIRS + 10 * (c - '0') + (word.charAt(++i) - '0');
+        }
+        packed[at++] = (byte) c;
+      }
+      packed[start] = (byte) (at - start - 1);
+      packed[at++] = (byte) weights[w];
+    }
+    if (alias == null) {
+      return at == packed.length ? packed : Arrays.copyOf(packed, at);
+    }
+    byte[] rest = alias.pack();
+    packed = Arrays.copyOf(packed, at + 1 + rest.length);
+    System.arraycopy(rest, 0, packed, at + 1, rest.length);
+    return packed;
+  }
+
+  static ValueWords unpack(byte[] packed) {
+    String[] words = new String[fullness(packed) >> 16];
+    int[] weights = new int[words.length];
+    byte[] characters = new byte[2 * packed.length];
+    int at = HEADER;
+    for (int w = 0; w < words.length; w++) {
+      int length = 0;
+      for (int left = packed[at++]; left > 0; left--) {
+        int c = packed[at++] & 0xff;
+        if (c >= DIGIT_PAIRS) {
+          characters[length++] = (byte) ('0' + (c - DIGIT_PAIRS) / 10);
+          c = '0' + (c - DIGIT_PAIRS) % 10;
+        }
+        characters[length++] = (byte) c;
+      }
+      words[w] = new String(characters, 0, length, ISO_8859_1);
+      weights[w] = packed[at++] & 0xff;
+    }
+    ValueWords alias =
+        at == packed.length ? null : unpack(Arrays.copyOfRange(packed, at + 1, packed.length));
+    return new ValueWords(words, weights, weight(packed), SHAPES[packed[1] & 3], alias);
+  }
+
+  static int weight(byte[] packed) {
+    return (packed[0] & 0xff) << 6 | (packed[1] & 0xff) >> 2;
+  }
+
+  /** Higher for more words, then for longer ones, then for a complete name. */
+  static int fullness(byte[] packed) {
+    int words = 0;
+    for (int at = HEADER; at < packed.length && packed[at] != 0; at += (packed[at] & LONGEST) + 2) {
+      words++;
+    }
+    return words << 16 | packed.length << 1 | (packed[1] & 1);
+  }
+
+  /** A number for the first six characters of a word of digits. */
+  static long firstDigits(byte[] packed) {
+    long number = 0;
+    for (int i = 1; i <= Math.min(3, packed[HEADER]); i++) {
+      number = number << 8 | (packed[HEADER + i] & 0xff);
+    }
+    return number;
+  }
+}

@@ -1,0 +1,119 @@
+package coref.model.comparison;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import java.util.Arrays;
+
+/**
+ * A value of a slot, with its weights baked in: the words of a name, or a single code. Most values
+ * are only counted and written again, so it stays packed until its {@link ValueWords} is asked for.
+ */
+public final class WeightedValue implements Comparable<WeightedValue> {
+  /** Weights are stored in eighths of a nat, so that most fit a byte. */
+  public static final int PER_NAT = 8;
+
+  /** The score of one stored unit of weight. */
+  public static final int UNIT = FixedPoint.NAT / PER_NAT;
+
+  /** Of the packed bytes. A feeder can find two values with the same, so it proves nothing. */
+  public final long fingerprint;
+
+  /** Of the whole, which may be less than its words' sum. */
+  public final int weight;
+
+  private final byte[] packed;
+  private final int fullness;
+  private ValueWords wording;
+
+  /** Of a name: the parts of its blocking keys, which are costly to derive and are cached here. */
+  public Object cachedKeys;
+
+  public WeightedValue(byte[] packed, long fingerprint) {
+    this.packed = packed;
+    this.fingerprint = fingerprint;
+    weight = ValueWords.weight(packed);
+    fullness = ValueWords.fullness(packed);
+  }
+
+  public static WeightedValue of(ValueWords wording) {
+    byte[] packed = wording.pack();
+    WeightedValue value = new WeightedValue(packed, Hashes.of(packed));
+    value.wording = wording;
+    return value;
+  }
+
+  public static int units(double nats) {
+    return (int) (nats * PER_NAT + 0.5);
+  }
+
+  public double nats() {
+    return (double) weight / PER_NAT;
+  }
+
+  /** The same words, with their weights scaled down so that the whole weighs no more than this. */
+  public WeightedValue atMost(double nats) {
+    int most = Math.max(1, units(nats));
+    if (weight <= most) {
+      return this;
+    }
+    ValueWords heavy = wording();
+    int[] lighter = Arrays.stream(heavy.weights).map(units -> units * most / weight).toArray();
+    return of(new ValueWords(heavy.words, lighter, most, heavy.shape, heavy.alias));
+  }
+
+  public ValueWords wording() {
+    if (wording == null) {
+      wording = ValueWords.unpack(packed);
+    }
+    return wording;
+  }
+
+  /** Of a date or an identifier: a hash that is the same whatever weight its source gives it. */
+  public long code() {
+    return Hashes.of(wording().first());
+  }
+
+  /** Of a date: a number for its year and month. */
+  public long month() {
+    return ValueWords.firstDigits(packed);
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.bytes(packed);
+  }
+
+  /** Equal names that a thread reads close together are one object, and are unpacked once. */
+  public static WeightedValue read(ByteReader in) {
+    byte[] packed = in.bytes();
+    WeightedValue value = new WeightedValue(packed, Hashes.of(packed));
+    return value.fullness < ValueWords.TWO_WORDS ? value : ValueInterner.intern(value);
+  }
+
+  /** The more telling value first. */
+  @Override
+  public int compareTo(WeightedValue other) {
+    if (fullness != other.fullness) {
+      return other.fullness - fullness;
+    }
+    int order = Long.compare(fingerprint, other.fingerprint);
+    return order != 0 ? order : Arrays.compare(packed, other.packed);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof WeightedValue value
+        && fingerprint == value.fingerprint
+        && Arrays.equals(packed, value.packed);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) fingerprint;
+  }
+
+  @Override
+  public String toString() {
+    return String.join(" ", wording().words);
+  }
+}

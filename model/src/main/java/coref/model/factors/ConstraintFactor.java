@@ -1,0 +1,78 @@
+package coref.model.factors;
+
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
+/**
+ * The factor of analysts' decisions. A decision ties two mentions, and each carries one end of the
+ * tie. An entity that holds both ends gains the weight for "same", and loses it for "different".
+ */
+public final class ConstraintFactor {
+  /** Ten million nats, which no evidence outweighs. */
+  public static final long WEIGHT = 10_000_000_000L;
+
+  private static final long FIRST = 1;
+  private static final long SAME = 2;
+
+  private final LongSet ends = new LongOpenHashSet(2);
+  private long score;
+
+  /** One end of the tie between the two mentions that have this hash. */
+  public static long end(long pair, boolean same, boolean first) {
+    return pair << 2 | (same ? SAME : 0) | (first ? FIRST : 0);
+  }
+
+  public static ConstraintFactor of(long[] ends) {
+    ConstraintFactor ties = new ConstraintFactor();
+    for (long end : ends) {
+      ties.add(end);
+    }
+    return ties;
+  }
+
+  public long score() {
+    return score;
+  }
+
+  /** Adds a disjoint set, or with a sign of -1 takes a subset away. */
+  public void add(ConstraintFactor other, int sign) {
+    other.ends.forEach(sign > 0 ? this::add : this::remove);
+  }
+
+  /** The score after {@link #add}, which is not made. */
+  public long scoreWith(ConstraintFactor other, int sign) {
+    long across = 0;
+    for (long end : other.ends) {
+      across += other.ends.contains(end ^ FIRST) ? 0 : weightAt(end);
+    }
+    return score + sign * (other.score + across);
+  }
+
+  private void add(long end) {
+    score += ends.add(end) ? weightAt(end) : 0;
+  }
+
+  private void remove(long end) {
+    score -= ends.remove(end) ? weightAt(end) : 0;
+  }
+
+  private long weightAt(long end) {
+    if (!ends.contains(end ^ FIRST)) {
+      return 0;
+    }
+    return (end & SAME) == 0 ? -WEIGHT : WEIGHT;
+  }
+
+  public boolean isEmpty() {
+    return ends.isEmpty();
+  }
+
+  /** The ends, ascending. */
+  public void writeTo(ByteWriter out) {
+    long[] sorted = ends.toLongArray();
+    Arrays.sort(sorted);
+    out.longs(sorted);
+  }
+}

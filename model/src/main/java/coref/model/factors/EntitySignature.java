@@ -1,0 +1,116 @@
+package coref.model.factors;
+
+import coref.model.comparison.ComparisonLevel;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.ValueWords;
+import coref.model.features.Nicknames;
+
+/**
+ * Three bytes about an entity, by which the key index tells most strangers apart without reading
+ * them. It only guides the search, and is no part of any score.
+ *
+ * <pre>
+ * bits  0-11  the set of its names' initials
+ *      12-15  a hash of its year of birth
+ *      16-19  its month of birth
+ *      20-23  a hash of its identifier
+ * </pre>
+ *
+ * <p>A field of zeros is unknown, and matches anything.
+ */
+public final class EntitySignature {
+  public static final int BYTES = 3;
+  public static final int UNKNOWN = 0;
+
+  private static final int INITIALS = 0xFFF;
+  private static final int YEAR = 12;
+  private static final int MONTH = 16;
+  private static final int IDENTIFIER = 20;
+  private static final int FIELD = 0xF;
+
+  /** The initials of each bit. Letters that transliterations exchange share one. */
+  private static final String[] CLASSES = {
+    "aeou", "bp", "ckq", "dt", "fvw", "g0123456789", "h", "ijy", "l", "m", "nr", "sxz"
+  };
+
+  private static final int[] BIT_OF_INITIAL = new int[128];
+
+  static {
+    for (int bit = 0; bit < CLASSES.length; bit++) {
+      for (char initial : CLASSES[bit].toCharArray()) {
+        BIT_OF_INITIAL[initial] = 1 << bit;
+      }
+    }
+  }
+
+  /** Where the model has learned that a conflict costs less, it is no reason to skip a pair. */
+  private static final long MIN_CONFLICT_COST = 4L * FixedPoint.NAT;
+
+  private EntitySignature() {}
+
+  /** Any of the slots may be null or empty. */
+  public static int of(
+      SingleValuedFactor name, SingleValuedFactor birthDate, SingleValuedFactor identifier) {
+    int signature = name == null || name.isEmpty() ? UNKNOWN : initials(name);
+    if (isDecisive(birthDate)) {
+      String digits = birthDate.leader().wording().first();
+      signature |= field(Integer.parseInt(digits, 0, 4, 10)) << YEAR;
+      signature |= digits.length() < 6 ? 0 : field(Integer.parseInt(digits, 4, 6, 10)) << MONTH;
+    }
+    if (isDecisive(identifier)) {
+      signature |= field(identifier.leader().code()) << IDENTIFIER;
+    }
+    return signature;
+  }
+
+  /**
+   * In how many ways two entities surely differ: one for each of two initials that they do not
+   * share, one for the birth date, and one for the identifier. A typo changes the year or the
+   * month, so one month excuses two years.
+   */
+  public static int mismatches(int one, int other) {
+    int wanted =
+        Math.min(2, Math.min(Integer.bitCount(one & INITIALS), Integer.bitCount(other & INITIALS)));
+    int mismatches = Math.max(0, wanted - Integer.bitCount(one & other & INITIALS));
+    int month = one >> MONTH & FIELD;
+    boolean sameMonth = month != 0 && month == (other >> MONTH & FIELD);
+    mismatches += differ(one, other, YEAR) && !sameMonth ? 1 : 0;
+    return mismatches + (differ(one, other, IDENTIFIER) ? 1 : 0);
+  }
+
+  private static boolean differ(int one, int other, int shift) {
+    int ours = one >> shift & FIELD;
+    int theirs = other >> shift & FIELD;
+    return ours != 0 && theirs != 0 && ours != theirs;
+  }
+
+  private static int field(long value) {
+    return 1 + Math.floorMod(value, FIELD);
+  }
+
+  /** An entity that holds rival values may have to give some away, so it matches any. */
+  private static boolean isDecisive(SingleValuedFactor slot) {
+    return slot != null
+        && slot.leader() != null
+        && slot.dissent() == 0
+        && slot.noise.first()[ComparisonLevel.CONFLICT.ordinal()] >= MIN_CONFLICT_COST;
+  }
+
+  private static int initials(SingleValuedFactor names) {
+    boolean person = names.noise.vocabulary().person();
+    int initials = 0;
+    for (int rank = 0; rank < names.leaders(); rank++) {
+      for (ValueWords name = names.value(rank).wording(); name != null; name = name.alias) {
+        for (String word : name.words) {
+          initials |= initial(word);
+        }
+        initials |= person ? initial(Nicknames.formal(name.first())) : 0;
+      }
+    }
+    return initials;
+  }
+
+  private static int initial(String word) {
+    return BIT_OF_INITIAL[word.charAt(0)];
+  }
+}

@@ -1,0 +1,199 @@
+package coref.model.factors;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.WeightedValue;
+
+/**
+ * The values of an entity's fields, of which it may have many, and their factor. It has three
+ * terms.
+ *
+ * <ul>
+ *   <li><b>Shared.</b> Each mention of a value but the first earns the value's weight. So a merge
+ *       earns a shared value once, however large its two sides are.
+ *   <li><b>Unshared.</b> Each mention of a field but the first pays the field's cost of a miss. The
+ *       weights of its values give that back.
+ *   <li><b>Spread.</b> An entity with many values shares some with anyone, and would swallow all
+ *       its namesakes. So it pays for its distinct values, more for each as they grow in number.
+ * </ul>
+ */
+public final class MultiValuedFactor {
+  /** The share of its weight that a new value costs an entity that has very many. */
+  private static final double SPREAD = 0.6;
+
+  /** Half of that cost is reached at this many mentions' worth of distinct values. */
+  private static final double ROOM = 8;
+
+  /** A rare value is seldom shared by chance, so only this share of it counts as spread. */
+  private static final double RARE = 0.25;
+
+  /** Null before the first mention. */
+  private TokenBag bag;
+
+  // All that the score depends on. Weights are scores; a token's weight is its mentions' mean.
+  private long mentions;
+
+  /** Of each mention's {@link Weights#ambiguity}. */
+  private long ambiguity;
+
+  /** The weights of all mentions of all values. */
+  private long total;
+
+  /** The weights of the distinct values, the common and the rare. */
+  private long common;
+
+  private long rare;
+  private long unshared;
+  private long score;
+
+  /** Those of no mentions. */
+  public MultiValuedFactor() {}
+
+  MultiValuedFactor(TokenBag bag, long mentions, long ambiguity) {
+    this.bag = bag;
+    this.mentions = mentions;
+    this.ambiguity = ambiguity;
+    for (int i = 0; i < bag.fields() && mentions > 1; i++) {
+      unshared += TokenBag.sum(bag.tallyAt(i)) * WeightedValue.UNIT - mean(bag.tallyAt(i));
+    }
+    for (int i = bag.fields(); i < bag.size(); i++) {
+      long sum = TokenBag.sum(bag.tallyAt(i)) * WeightedValue.UNIT;
+      long mean = mentions == 1 ? sum : mean(bag.tallyAt(i));
+      total += sum;
+      common += TokenEncoding.ifCommon(bag.tokenAt(i), mean);
+      rare += mean - TokenEncoding.ifCommon(bag.tokenAt(i), mean);
+    }
+    score = shared() + spread(mentions, ambiguity, total, common, rare);
+  }
+
+  /** The terms for shared and unshared values. */
+  public long shared() {
+    return total - common - rare - unshared;
+  }
+
+  public long spread() {
+    return score - shared();
+  }
+
+  public long score() {
+    return score;
+  }
+
+  private static long spread(long mentions, long ambiguity, long total, long common, long rare) {
+    if (ambiguity == 0 || total == 0 || mentions == 1) {
+      return 0;
+    }
+    double own = (double) total / mentions;
+    double beyond = Math.max(0, common + RARE * rare - own);
+    double weight = SPREAD * ambiguity / mentions / Weights.FULLY_AMBIGUOUS;
+    return -Math.round(weight * beyond * beyond / (beyond + ROOM * own));
+  }
+
+  /** The weight of all values of all mentions. */
+  long weight() {
+    return total;
+  }
+
+  /** The score if the other's values were added (sign 1) or taken away (sign -1). */
+  public long scoreWith(MultiValuedFactor other, int sign) {
+    return mentions == 0 || other.mentions == 0 ? score + other.score : change(other, sign, false);
+  }
+
+  /** Adds the other's values (sign 1) or takes them away (sign -1). */
+  public void add(MultiValuedFactor other, int sign) {
+    if (other.mentions == 0) {
+      return;
+    }
+    if (mentions > 0) {
+      score = change(other, sign, true);
+      return;
+    }
+    bag = other.bag.copy();
+    mentions = other.mentions;
+    ambiguity = other.ambiguity;
+    total = other.total;
+    common = other.common;
+    rare = other.rare;
+    unshared = other.unshared;
+    score = other.score;
+  }
+
+  /** The sums of two sets add up, but for the tokens that both hold. Returns the new score. */
+  private long change(MultiValuedFactor other, int sign, boolean keep) {
+    long sharedFields = 0;
+    long sharedValues = 0;
+    long sharedCommon = 0;
+    TokenBag theirs = other.bag.tidy();
+    int[] positions = bag.locate(theirs);
+    for (int i = 0; i < positions.length; i++) {
+      int token = theirs.tokenAt(i);
+      long tally = theirs.tallyAt(i);
+      long rest = bag.tallyOf(token, positions[i]) - (sign > 0 ? 0 : tally);
+      if (rest != 0) {
+        long overlap = mean(rest) + mean(tally) - mean(rest + tally);
+        if (TokenEncoding.isField(token)) {
+          sharedFields += overlap;
+        } else {
+          sharedValues += overlap;
+          sharedCommon += TokenEncoding.ifCommon(token, overlap);
+        }
+      }
+    }
+    long newMentions = mentions + sign * other.mentions;
+    long newAmbiguity = ambiguity + sign * other.ambiguity;
+    long newTotal = total + sign * other.total;
+    long newCommon = common + sign * (other.common - sharedCommon);
+    long newRare = rare + sign * (other.rare - sharedValues + sharedCommon);
+    long newUnshared = unshared + sign * (other.unshared + sharedFields);
+    if (keep) {
+      mentions = newMentions;
+      ambiguity = newAmbiguity;
+      total = newTotal;
+      common = newCommon;
+      rare = newRare;
+      unshared = newUnshared;
+      bag.add(theirs, positions, sign);
+    }
+    long spread = spread(newMentions, newAmbiguity, newTotal, newCommon, newRare);
+    return newTotal - newCommon - newRare - newUnshared + spread;
+  }
+
+  /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
+  private static long mean(long tally) {
+    return (long) ((double) (TokenBag.sum(tally) * WeightedValue.UNIT) / TokenBag.count(tally));
+  }
+
+  /** The tokens of at most so many values, the heaviest first. */
+  public int[] heaviest(int most) {
+    long[] ranked = new long[most];
+    for (int i = bag.tidy().fields(); i < bag.size(); i++) {
+      long entry = TokenBag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
+      // One pass of an insertion sort, without branches.
+      for (int at = 0; at < most; at++) {
+        long excess = (entry - ranked[at]) & ((ranked[at] - entry) >> 63);
+        ranked[at] += excess;
+        entry -= excess;
+      }
+    }
+    int[] tokens = new int[Math.min(most, bag.size() - bag.fields())];
+    for (int i = 0; i < tokens.length; i++) {
+      tokens[i] = (int) ranked[i];
+    }
+    return tokens;
+  }
+
+  /** With a whole that is not null, writes less by referring to that: see {@link TokenBag}. */
+  public void writeTo(ByteWriter out, MultiValuedFactor whole) {
+    if (whole == null) {
+      bag.writeTo(out);
+    } else {
+      bag.writeTo(out, mentions == 1, whole.bag);
+    }
+    out.varint(ambiguity);
+  }
+
+  public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
+    TokenBag bag = whole == null ? TokenBag.read(in) : TokenBag.read(in, mentions == 1, whole.bag);
+    return new MultiValuedFactor(bag, mentions, in.varint());
+  }
+}

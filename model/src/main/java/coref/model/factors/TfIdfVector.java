@@ -1,0 +1,69 @@
+package coref.model.factors;
+
+import coref.model.codec.Hashes;
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.WeightedValue;
+import coref.model.features.Features;
+import coref.model.features.TokenizedField;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Turns one mention into a vector for {@link TopicFactor}: its rarest words that recur in the
+ * corpus, each weighted by its inverse document frequency. The values of attributes count as words
+ * too.
+ */
+public final class TfIdfVector {
+  /** More words add little but bytes. */
+  private static final int MAX_WORDS = 64;
+
+  private TfIdfVector() {}
+
+  /**
+   * The token under which {@link coref.model.comparison.IdfTable} lists a word's inverse document
+   * frequency.
+   */
+  public static long token(TokenizedField field, long token) {
+    return Hashes.of(IdfKeys.LONG_TEXTS, field.anywhere(token));
+  }
+
+  /** In nats; 0 if the word does not recur, or if the source has no long texts. */
+  static double rarity(TokenizedField field, long token, Weights weights) {
+    return weights.rarities().get(token(field, token), 0);
+  }
+
+  /**
+   * Null unless the text is needed. It is not where the name is surely one entity's, or where a
+   * birth date or an identifier tells the namesakes apart.
+   */
+  public static TopicFactor of(Features features, WeightedValue name, Weights weights) {
+    if (weights.ambiguity(name) == 0
+        || features.hasCode()
+        || weights.rarities().get(IdfKeys.LONG_TEXTS, 0) == 0) {
+      return null;
+    }
+    LongArrayList rarestFirst = new LongArrayList();
+    for (TokenizedField field : features.fields()) {
+      for (long token : field.tokens()) {
+        int weight = WeightedValue.units(rarity(field, token, weights));
+        if (weight > 0) {
+          rarestFirst.add((long) -weight << 32 | TokenEncoding.ofWord(token(field, token)));
+        }
+      }
+    }
+    if (rarestFirst.isEmpty()) {
+      return null;
+    }
+    rarestFirst.sort(null);
+    long[] entries = new long[Math.min(rarestFirst.size(), MAX_WORDS)];
+    double chance = 0;
+    for (int i = 0; i < entries.length; i++) {
+      long weight = -(rarestFirst.getLong(i) >> 32);
+      entries[i] = rarestFirst.getLong(i) << 32 | weight;
+      chance += weight * weight * StrictMath.exp((double) -weight / WeightedValue.PER_NAT);
+    }
+    double namesakes = StrictMath.exp(weights.unique() - name.nats());
+    return new TopicFactor(
+        Hashes.of(name.wording().joined()),
+        TfIdfSum.of(TokenBag.of(entries, entries.length), chance, namesakes));
+  }
+}

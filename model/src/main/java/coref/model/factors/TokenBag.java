@@ -1,0 +1,280 @@
+package coref.model.factors;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Tokens, each with how many mentions hold it and the sum of the weights that they give it.
+ *
+ * <p>Most bags are read from a row, asked about one mention's tokens, and dropped. So the tokens
+ * lie in order, just as they are stored, and there is no index to build. A token that nobody holds
+ * any more keeps its position for a while. A large bag has a small one for its new tokens, so that
+ * it need not shift all the others for each.
+ */
+final class TokenBag {
+  /** A tally is a count in the high bits and a sum of weights in the low ones. */
+  private static final int SUM_BITS = 36;
+
+  private static final int LARGE = 1024;
+
+  private int[] tokens;
+  private long[] tallies;
+  private int size;
+  private int unheld;
+
+  /** A bit for each token that is a field's number. Those come first. */
+  private long fields;
+
+  /** Null, or tokens that are not among the others. */
+  private TokenBag recent;
+
+  TokenBag(int capacity) {
+    tokens = new int[capacity];
+    tallies = new long[capacity];
+  }
+
+  /**
+   * Of one mention. Each entry is a token above a weight; of a repeated one the heaviest counts.
+   */
+  static TokenBag of(long[] entries, int count) {
+    Arrays.sort(entries, 0, count);
+    TokenBag bag = new TokenBag(count);
+    for (int i = 0; i < count; i++) {
+      int token = (int) (entries[i] >> 32);
+      if (i == count - 1 || token != (int) (entries[i + 1] >> 32)) {
+        bag.append(token, tally(1, entries[i] & Integer.MAX_VALUE));
+      }
+    }
+    return bag;
+  }
+
+  static long tally(long count, long sum) {
+    return count << SUM_BITS | sum;
+  }
+
+  static long count(long tally) {
+    return tally >>> SUM_BITS;
+  }
+
+  static long sum(long tally) {
+    return tally & ((1L << SUM_BITS) - 1);
+  }
+
+  /** A copy, with room for the new tokens of a mention or two. */
+  TokenBag copy() {
+    TokenBag copy = new TokenBag(tidy().size + 24);
+    System.arraycopy(tokens, 0, copy.tokens, 0, size);
+    System.arraycopy(tallies, 0, copy.tallies, 0, size);
+    copy.size = size;
+    copy.fields = fields;
+    return copy;
+  }
+
+  /** Gives a position to each token that is held, and to no other. Returns this. */
+  TokenBag tidy() {
+    if (recent != null) {
+      TokenBag others = recent.tidy();
+      recent = null;
+      insert(others);
+    }
+    if (unheld > 0) {
+      int positions = size;
+      size = 0;
+      unheld = 0;
+      fields = 0;
+      for (int i = 0; i < positions; i++) {
+        if (tallies[i] != 0) {
+          append(tokens[i], tallies[i]);
+        }
+      }
+    }
+    return this;
+  }
+
+  /** How many positions. */
+  int size() {
+    return size;
+  }
+
+  /** How many of the first positions are those of fields. */
+  int fields() {
+    return Long.bitCount(fields);
+  }
+
+  int tokenAt(int position) {
+    return tokens[position];
+  }
+
+  long tallyAt(int position) {
+    return tallies[position];
+  }
+
+  /**
+   * For each token of a tidy bag, its position here, or a negative number. The searches have no
+   * branch to mispredict, so the processor runs several at once.
+   */
+  int[] locate(TokenBag other) {
+    int[] positions = new int[other.size];
+    for (int i = 0; i < other.fields(); i++) {
+      int field = other.tokens[i];
+      positions[i] =
+          Long.bitCount(fields & ((1L << field) - 1)) | ((int) (fields >> field & 1) - 1);
+    }
+    int[] sorted = tokens;
+    int first = fields();
+    if (first == size) {
+      Arrays.fill(positions, other.fields(), other.size, -1);
+      return positions;
+    }
+    for (int i = other.fields(); i < other.size; i++) {
+      int token = other.tokens[i];
+      int position = first;
+      for (int left = size - first; left > 1; left -= left >> 1) {
+        position += (left >> 1) & ((sorted[position + (left >> 1)] - token - 1) >> 31);
+      }
+      positions[i] = position | -(sorted[position] ^ token) >> 31;
+    }
+    return positions;
+  }
+
+  /** The tally of a token that was {@linkplain #locate located}; zero if no mention holds it. */
+  long tallyOf(int token, int position) {
+    return position >= 0 ? tallies[position] : recent == null ? 0 : recent.search(token);
+  }
+
+  private long search(int token) {
+    int position = Arrays.binarySearch(tokens, 0, size, token);
+    return tallyOf(token, position);
+  }
+
+  /** Adds a bag that was {@linkplain #locate located} (sign 1), or takes it away (sign -1). */
+  void add(TokenBag other, int[] positions, int sign) {
+    TokenBag absent = null;
+    for (int i = 0; i < other.size; i++) {
+      int position = positions[i];
+      if (position >= 0) {
+        unheld -= tallies[position] == 0 ? 1 : 0;
+        tallies[position] += sign * other.tallies[i];
+        unheld += tallies[position] == 0 ? 1 : 0;
+      } else {
+        absent = absent == null ? new TokenBag(other.size - i) : absent;
+        absent.append(other.tokens[i], other.tallies[i]);
+      }
+    }
+    if (absent != null && size < LARGE && recent == null) {
+      insert(absent);
+    } else if (absent != null) {
+      recent = recent == null ? new TokenBag(0) : recent;
+      recent.add(absent, recent.locate(absent), sign);
+    }
+    // At about the root of the size, shifting the recent tokens costs as much as taking them in.
+    if (2 * unheld > size || (recent != null && (long) recent.size * recent.size > 16L * size)) {
+      tidy();
+    }
+  }
+
+  private void append(int token, long tally) {
+    fields |= TokenEncoding.isField(token) ? 1L << token : 0;
+    tokens[size] = token;
+    tallies[size++] = tally;
+  }
+
+  /** Merges in tokens that are not here, from the highest down. */
+  private void insert(TokenBag absent) {
+    int count = absent.size;
+    if (size + count > tokens.length) {
+      tokens = Arrays.copyOf(tokens, size + count + size / 2);
+      tallies = Arrays.copyOf(tallies, tokens.length);
+    }
+    int from = size - 1;
+    for (int next = count - 1; next >= 0; next--) {
+      for (; from >= 0 && tokens[from] > absent.tokens[next]; from--) {
+        tokens[from + next + 1] = tokens[from];
+        tallies[from + next + 1] = tallies[from];
+      }
+      tokens[from + next + 1] = absent.tokens[next];
+      tallies[from + next + 1] = absent.tallies[next];
+    }
+    size += count;
+    fields |= absent.fields;
+  }
+
+  /**
+   * Equal bags write equal bytes: the fields' bits; how many values, and their tokens in four bytes
+   * each; how many bits the sums and the counts need; all tallies, in as many bytes as that makes.
+   */
+  void writeTo(ByteWriter out) {
+    tidy();
+    out.varint(fields).varint(size - fields());
+    for (int i = fields(); i < size; i++) {
+      out.fixed32(tokens[i]);
+    }
+    long all = 0;
+    for (int i = 0; i < size; i++) {
+      all |= tallies[i] - tally(1, 0);
+    }
+    int sumBits = Long.SIZE - Long.numberOfLeadingZeros(sum(all));
+    int countBits = Long.SIZE - Long.numberOfLeadingZeros(count(all));
+    out.varint(countBits << 6 | sumBits);
+    for (int i = 0; i < size; i++) {
+      out.fixed(
+          (count(tallies[i]) - 1) << sumBits | sum(tallies[i]), (sumBits + countBits + 7) / 8);
+    }
+  }
+
+  /**
+   * Writes a part of a whole that has just been written: how many tokens, and each as the step from
+   * one position in the whole to the next. Its lowest bit is set if the tally is the whole's mean,
+   * as most are; otherwise the tally follows.
+   */
+  void writeTo(ByteWriter out, boolean single, TokenBag whole) {
+    int[] positions = whole.locate(tidy());
+    out.varint(size);
+    for (int i = 0, last = 0; i < size; last = positions[i++]) {
+      boolean usual = tallies[i] == whole.meanAt(positions[i]);
+      out.varint((positions[i] - last) << 1 | (usual ? 1 : 0));
+      if (!usual) {
+        (single ? out : out.varint(count(tallies[i]))).varint(sum(tallies[i]));
+      }
+    }
+  }
+
+  static TokenBag read(ByteReader in, boolean single, TokenBag whole) {
+    TokenBag bag = new TokenBag(in.items());
+    for (int position = 0; bag.size < bag.tokens.length; ) {
+      int step = in.count();
+      position += step >> 1;
+      long tally =
+          step % 2 == 1 ? whole.meanAt(position) : tally(single ? 1 : in.varint(), in.varint());
+      bag.append(whole.tokens[position], tally);
+    }
+    return bag;
+  }
+
+  /** The tally of one mention that gives a token its mean weight. */
+  private long meanAt(int position) {
+    long count = count(tallies[position]);
+    return tally(1, (long) ((double) sum(tallies[position]) / count + 0.5));
+  }
+
+  static TokenBag read(ByteReader in) {
+    long fields = in.varint();
+    TokenBag bag = new TokenBag(Long.bitCount(fields) + in.items());
+    bag.fields = fields;
+    bag.size = bag.tokens.length;
+    int position = 0;
+    for (; fields != 0; fields &= fields - 1) {
+      bag.tokens[position++] = Long.numberOfTrailingZeros(fields);
+    }
+    in.fixed32s(bag.tokens, position);
+    int bits = in.count();
+    int sumBits = bits & 63;
+    in.fixeds(bag.tallies, (sumBits + (bits >> 6) + 7) / 8);
+    for (int i = 0; i < bag.size; i++) {
+      long packed = bag.tallies[i];
+      bag.tallies[i] = tally((packed >>> sumBits) + 1, packed & ((1L << sumBits) - 1));
+    }
+    return bag;
+  }
+}

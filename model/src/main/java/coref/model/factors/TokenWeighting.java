@@ -1,0 +1,189 @@
+package coref.model.factors;
+
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.WeightedValue;
+import coref.model.features.TokenizedField;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Weighs the values of one mention's fields.
+ *
+ * <p>A street, its postcode and its city come together, so they must count once. A mention's fields
+ * are worth what the rarest is worth, plus what each other one was learned to add to that; the sum
+ * is dealt out among their tokens. It takes no table of which value implies which, so it holds for
+ * values that the fit never saw.
+ */
+public final class TokenWeighting {
+  /**
+   * All tokens of a field are worth at most this many times its rarest: they are not independent.
+   */
+  private static final double PARTS_OF_A_VALUE = 1.4;
+
+  private static final double ITEMS_OR_WORDS = 4;
+
+  /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
+  private static final double TOPIC = 2;
+
+  /**
+   * In nats: a value that many entities have is common, unless it is rarer than this. Among a
+   * billion entities every street has its crowd, and still two namesakes seldom share one.
+   */
+  private static final double SELDOM = 10;
+
+  /**
+   * A field with more is a long text. Its words that recur in the corpus are left to {@link
+   * TopicFactor}, as a large entity would hold them all.
+   */
+  public static final int MAX_TOKENS = 48;
+
+  /** A lighter token is not worth its bytes. */
+  private static final int LIGHTEST = WeightedValue.units(0.375);
+
+  /** In nats: a value counts at most as this much rarer under its key than it is anywhere. */
+  private static final double RARER_HERE = 1;
+
+  private static final double UNLISTED = -1;
+
+  private final TokenizedField field;
+  private final long[] tokens;
+  private final FieldWeights learned;
+
+  /** Under any key, so that a token is common or rare wherever it is met. */
+  private final double[] rarities;
+
+  /** In nats: what sharing each token would tell, were it the only one. */
+  private final double[] evidence;
+
+  private double sum = Double.MIN_NORMAL;
+  private double rarest;
+
+  /** What sharing all of the field would tell, were it the only one. */
+  private final double worth;
+
+  private TokenWeighting(TokenizedField field, FieldWeights anywhere, Weights weights) {
+    this.field = field;
+    tokens = field.tokens();
+    learned = weights.field(field.key());
+    rarities = new double[tokens.length];
+    evidence = new double[tokens.length];
+    double discount = learned.hit() + (field.shape() == TokenizedField.Kind.TEXT ? TOPIC : 0);
+    for (int t = 0; t < tokens.length; t++) {
+      double here = learned.unlisted(tokens[t]);
+      rarities[t] = weights.rarities().get(field.anywhere(tokens[t]), UNLISTED);
+      if (rarities[t] == UNLISTED) {
+        rarities[t] = anywhere.unlisted(tokens[t]);
+      } else {
+        here = Math.min(weights.rarities().get(tokens[t], here), rarities[t] + RARER_HERE);
+      }
+      evidence[t] = learned.trust() * Math.max(0, here - discount);
+    }
+    if (tokens.length > MAX_TOKENS) {
+      thin(weights);
+    }
+    for (double nats : evidence) {
+      sum += nats;
+      rarest = nats > rarest ? nats : rarest;
+    }
+    double most = field.shape() == TokenizedField.Kind.VALUE ? PARTS_OF_A_VALUE : ITEMS_OR_WORDS;
+    worth = Math.min(sum, most * rarest);
+  }
+
+  /** The circumstances of one mention, under the weights of its own source among those of all. */
+  public static MultiValuedFactor of(
+      List<TokenizedField> fields, int ambiguity, Weights weights, List<Weights> sources) {
+    FieldWeights anywhere = weights.field(IdfKeys.ANYWHERE);
+    TokenWeighting[] all = new TokenWeighting[fields.size()];
+    int tokens = 0;
+    for (int f = 0; f < all.length; f++) {
+      all[f] = new TokenWeighting(fields.get(f), anywhere, weights);
+      tokens += 1 + Math.min(MAX_TOKENS, all[f].tokens.length);
+    }
+    double independent = independentShare(all);
+    LongArrayList entries = new LongArrayList(tokens);
+    for (TokenWeighting field : all) {
+      field.addTo(entries, independent, sources);
+    }
+    return new MultiValuedFactor(TokenBag.of(entries.elements(), entries.size()), 1, ambiguity);
+  }
+
+  /** In nats: what a mention's fields can earn at most. */
+  public static double weight(List<TokenizedField> fields, Weights weights) {
+    return (double) of(fields, 0, weights, List.of(weights)).weight() / FixedPoint.NAT;
+  }
+
+  /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */
+  private void thin(Weights weights) {
+    double[] ranks = new double[tokens.length];
+    for (int t = 0; t < ranks.length; t++) {
+      evidence[t] = TfIdfVector.rarity(field, tokens[t], weights) > 0 ? 0 : evidence[t];
+      ranks[t] = ((tokens[t] & 0xffffff) + 1) / (evidence[t] * evidence[t] * evidence[t]);
+    }
+    double[] sorted = ranks.clone();
+    Arrays.sort(sorted);
+    for (int t = 0; t < ranks.length; t++) {
+      evidence[t] = ranks[t] < sorted[MAX_TOKENS] ? evidence[t] : 0;
+    }
+  }
+
+  /** What the fields are worth together, as a share of what they would be worth apart. */
+  private static double independentShare(TokenWeighting[] all) {
+    double together = Double.MIN_NORMAL;
+    double apart = Double.MIN_NORMAL;
+    for (int f = 0; f < all.length; f++) {
+      double adds = all[f].rarest;
+      for (int g = 0; g < all.length; g++) {
+        if (all[g].rarest > all[f].rarest || (all[g].rarest == all[f].rarest && g < f)) {
+          adds = Math.min(adds, all[f].learned.given(all[g].learned));
+        }
+      }
+      together += adds == 0 ? 0 : all[f].worth * adds / all[f].rarest;
+      apart += all[f].worth;
+    }
+    return together / apart;
+  }
+
+  private void addTo(LongArrayList entries, double independent, List<Weights> sources) {
+    // Fields that agree together also differ together, but less surely: a typo spoils only one.
+    double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
+    boolean counts = learned.token() > 0 && tokens.length <= MAX_TOKENS;
+    miss = counts && WeightedValue.units(miss) >= LIGHTEST ? miss : 0;
+    if (miss > 0) {
+      entries.add((long) learned.token() << 32 | WeightedValue.units(miss));
+    }
+    double perNat = (independent * worth + miss) / sum;
+    for (int t = 0; t < tokens.length; t++) {
+      int weight = evidence[t] == 0 ? 0 : WeightedValue.units(perNat * evidence[t]);
+      if (weight >= LIGHTEST) {
+        entries.add((long) token(t, sources) << 32 | weight);
+      }
+    }
+  }
+
+  /**
+   * A token must be the same in every source, so it is crowded or common if it is so in any. Of a
+   * value that a source does not list, only the largest has a say.
+   */
+  private int token(int t, List<Weights> sources) {
+    long value = field.anywhere(tokens[t]);
+    double logHolders = 0;
+    boolean unseen = TokenizedField.isWhole(value);
+    boolean common = false;
+    for (int s = 0; s < sources.size(); s++) {
+      Weights source = sources.get(s);
+      double rarity = rarities[t];
+      if (sources.size() > 1) {
+        double unlisted =
+            s == 0 ? source.field(IdfKeys.ANYWHERE).unlisted(value) : Double.MAX_VALUE;
+        rarity = source.rarities().get(value, unlisted);
+      }
+      logHolders = Math.max(logHolders, source.unique() - rarity);
+      unseen = unseen && !source.rarities().has(value);
+      common |= !FrequencyClass.isRare(rarity, source) && rarity < SELDOM;
+    }
+    return TokenEncoding.ofValue(
+        value, common ? FrequencyClass.COMMON : FrequencyClass.of(logHolders, unseen));
+  }
+}

@@ -1,0 +1,194 @@
+package coref.model.factors;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.comparison.ValueComparison;
+import coref.model.comparison.WeightedValue;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * The distinct values of a slot, each with its count and its {@link ValueComparison}. The
+ * <i>leaders</i> come first, by rank; then the other <i>contenders</i>; then the rest, whose counts
+ * are at most {@link #bar}. So the commonest can be found again after a change without looking at
+ * them all.
+ */
+final class ValueCounts {
+  static final int MOST_LEADERS = 8;
+
+  /**
+   * A leader has more than one in this many of the votes. Otherwise a giant's rare values would
+   * take turns as its last leader, and each turn would have all its values compared anew.
+   */
+  private static final int LEADER_SHARE = 64;
+
+  private static final int MOST_UNINDEXED = 24;
+
+  WeightedValue[] values;
+  long[] counts;
+  int[] links;
+  int leaders;
+  int contenders;
+  int distinct;
+  long bar;
+
+  /** Positions by value. Null until there are many values and one is looked for. */
+  private Object2IntOpenHashMap<WeightedValue> index;
+
+  ValueCounts(int capacity) {
+    values = new WeightedValue[capacity];
+    counts = new long[capacity];
+    links = new int[capacity];
+  }
+
+  ValueCounts copy() {
+    ValueCounts copy = new ValueCounts(distinct + 2);
+    for (int i = 0; i < distinct; i++) {
+      copy.append(values[i], counts[i], links[i]);
+    }
+    copy.leaders = leaders;
+    copy.contenders = contenders;
+    copy.bar = bar;
+    return copy;
+  }
+
+  /** A leader has more votes than this. */
+  static long needed(long total) {
+    return rounded(total) / LEADER_SHARE;
+  }
+
+  /** Negative if the first ranks higher. Leaders depend on the counts alone. */
+  static int compareRanks(WeightedValue one, long votes, WeightedValue other, long otherVotes) {
+    int order = Long.compare(rounded(otherVotes), rounded(votes));
+    return order != 0 ? order : one.compareTo(other);
+  }
+
+  /**
+   * A count's four highest bits. Ranking by these keeps two values that are about as common from
+   * swapping places with every mention.
+   */
+  private static long rounded(long count) {
+    return count < 16 ? count : count & -(Long.highestOneBit(count) >> 3);
+  }
+
+  /** The value's position, or -1. */
+  int find(WeightedValue value) {
+    if (index == null && distinct > MOST_UNINDEXED) {
+      index = new Object2IntOpenHashMap<>(distinct);
+      index.defaultReturnValue(-1);
+      for (int i = 0; i < distinct; i++) {
+        index.put(values[i], i);
+      }
+    }
+    if (index != null) {
+      return index.getInt(value);
+    }
+    for (int i = 0; i < distinct; i++) {
+      if (values[i].equals(value)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  void append(WeightedValue value, long count, int link) {
+    if (distinct == values.length) {
+      values = Arrays.copyOf(values, 2 * distinct + 2);
+      counts = Arrays.copyOf(counts, values.length);
+      links = Arrays.copyOf(links, values.length);
+    }
+    set(distinct++, value, count, link);
+  }
+
+  /** Overwrites a position. The caller gives its former value another, or {@link #forget}s it. */
+  void set(int position, WeightedValue value, long count, int link) {
+    if (index != null) {
+      index.put(value, position);
+    }
+    values[position] = value;
+    counts[position] = count;
+    links[position] = link;
+  }
+
+  /** Swaps a value into a position, having appended it if it is new. */
+  void bring(WeightedValue value, int position) {
+    int from = find(value);
+    if (from < 0) {
+      from = distinct;
+      append(value, 0, ValueComparison.NONE);
+    }
+    swap(from, position);
+  }
+
+  private void swap(int one, int other) {
+    WeightedValue value = values[one];
+    long count = counts[one];
+    int link = links[one];
+    set(one, values[other], counts[other], links[other]);
+    set(other, value, count, link);
+  }
+
+  void forget(WeightedValue value) {
+    if (index != null) {
+      index.removeInt(value);
+    }
+  }
+
+  /** Fills the positions that forgotten values have left, with the last values. */
+  void closeGap(int from, int to) {
+    for (int position = to - 1; position >= from; position--) {
+      if (--distinct > position) {
+        set(position, values[distinct], counts[distinct], links[distinct]);
+      }
+      values[distinct] = null;
+    }
+  }
+
+  /**
+   * All values by rank, which is their order here too from now on. Links are written as well, so
+   * that reading compares nothing.
+   *
+   * @param whole see {@link SingleValuedFactor#writeTo}
+   */
+  void writeTo(ByteWriter out, SingleValuedFactor whole) {
+    it.unimi.dsi.fastutil.Arrays.quickSort(
+        leaders,
+        distinct,
+        (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]),
+        this::swap);
+    findContenders();
+    out.varint(distinct);
+    for (int i = 0; i < distinct; i++) {
+      SingleValuedFactor.writeValue(values[i], out, whole);
+      out.varint(counts[i]).varint((links[i] + 1) & ValueComparison.NONE);
+    }
+  }
+
+  static ValueCounts read(ByteReader in, SingleValuedFactor whole) {
+    int distinct = in.items();
+    ValueCounts ballot = new ValueCounts(distinct);
+    long total = 0;
+    for (int i = 0; i < distinct; i++) {
+      ballot.append(
+          SingleValuedFactor.readValue(in, whole),
+          in.varint(),
+          (in.count() - 1) & ValueComparison.NONE);
+      total += ballot.counts[i];
+    }
+    long needed = needed(total);
+    while (ballot.leaders < Math.min(MOST_LEADERS, distinct)
+        && ballot.counts[ballot.leaders] > needed) {
+      ballot.leaders++;
+    }
+    ballot.bar = needed / 2;
+    ballot.findContenders();
+    return ballot;
+  }
+
+  private void findContenders() {
+    contenders = distinct;
+    while (contenders > 0 && counts[contenders - 1] <= bar) {
+      contenders--;
+    }
+  }
+}

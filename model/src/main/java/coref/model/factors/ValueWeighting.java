@@ -1,0 +1,183 @@
+package coref.model.factors;
+
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.IdfTable;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.ValueWords;
+import coref.model.comparison.WeightedValue;
+import coref.model.features.Features;
+import coref.model.features.ParsedName;
+import coref.model.features.ParsedName.NameForm;
+import coref.model.features.TokenizedField;
+import java.util.List;
+
+/** Weighs a mention's name, birth date and identifier. All reckoning here is in nats. */
+public final class ValueWeighting {
+  /** However rare, a name leaves this much doubt: about one in fifty has a namesake. */
+  public static final double SUREST = 4;
+
+  /** The share of their rarity that a long name's further words add to that. */
+  private static final double FURTHER_WORDS = 0.15;
+
+  /** The rarity of an initial that is not listed. */
+  public static final double INITIAL = 3;
+
+  /** Keeps a word that every entity has from dividing by zero. */
+  private static final double LEAST = 0.01;
+
+  /** There are only so many years in a lifetime, and months and days in a year. */
+  private static final double[] DATE_PARTS = {
+    StrictMath.log(120), StrictMath.log(12), StrictMath.log(365)
+  };
+
+  private ValueWeighting() {}
+
+  /** The mention's value for a trait, or null. */
+  public static WeightedValue of(SingleValuedField trait, Features features, Weights weights) {
+    ParsedName name = features.name();
+    return switch (trait) {
+      case NAME -> name(features, weights);
+      case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
+      case IDENTIFIER ->
+          features.identifier() == null ? null : identifier(features.identifier(), weights);
+      // Their agreement follows from the name's, so only a conflict counts.
+      case GENDER -> features.gender() == null ? null : code(features.gender(), 0, 0);
+      case QUALIFIER -> name.qualifier() == null ? null : code(name.qualifier(), 0, 0);
+    };
+  }
+
+  /** The rarity of a {@linkplain IdfKeys#wholeName whole name}, as far as its words tell. */
+  public static double byWords(List<String> words, Weights weights) {
+    double sum = 0;
+    for (int i = 0; i < words.size(); i++) {
+      boolean middleName = weights.person() && i > 0 && i < words.size() - 1;
+      sum += middleName ? 0 : word(words.get(i), weights);
+    }
+    // Founders avoid names that are taken.
+    double beyond = Math.max(0, sum - weights.unique());
+    return weights.person()
+        ? sum - foretold(words, weights)
+        : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
+  }
+
+  private static double foretold(List<String> words, Weights weights) {
+    return words.size() == 1
+        ? 0
+        : Math.min(weights.rarities().get(IdfKeys.ORIGIN, 0), word(words.get(0), weights) / 3);
+  }
+
+  public static double word(String word, Weights weights) {
+    return weights.person() && word.length() == 1
+        ? weights.rarities().get(TokenizedField.token(IdfKeys.INITIAL, word), INITIAL)
+        : rarity(IdfKeys.WORD, word, weights);
+  }
+
+  private static WeightedValue name(Features features, Weights weights) {
+    ValueWords alias = null;
+    for (ParsedName other : features.otherNames()) {
+      alias = wording(other, alias, weights);
+    }
+    return WeightedValue.of(wording(features.name(), alias, weights));
+  }
+
+  private static ValueWords wording(ParsedName name, ValueWords alias, Weights weights) {
+    return weights.person()
+        ? personName(name.words(), alias, weights)
+        : companyName(name, alias, weights);
+  }
+
+  /**
+   * Words are not independent, so where the first and last are listed together, they share that.
+   */
+  private static ValueWords personName(List<String> words, ValueWords alias, Weights weights) {
+    double[] nats = rarities(words, weights);
+    int last = nats.length - 1;
+    if (last > 0) {
+      double ends = nats[0] + nats[last];
+      double scale =
+          weights.rarities().get(IdfKeys.wholeName(words, true), ends - foretold(words, weights))
+              / ends;
+      nats[0] *= scale;
+      nats[last] *= scale;
+    }
+    return name(words, nats, weights.unique() + SUREST + 1, NameForm.PLAIN, alias);
+  }
+
+  /** The words share the whole's rarity, most of it going to the rarest. */
+  private static ValueWords companyName(ParsedName name, ValueWords alias, Weights weights) {
+    List<String> words = name.words();
+    double whole = weights.rarities().get(IdfKeys.wholeName(words, false), byWords(words, weights));
+    double[] nats = rarities(words, weights);
+    if (name.shape() == NameForm.DESCRIPTIVE
+        || (name.mayBeDescriptive() && weights.rarities().has(IdfKeys.DESCRIPTIONS))) {
+      // Its rarest words are its least steady ones, so each keeps its own.
+      return name(words, nats, whole, NameForm.DESCRIPTIVE, alias);
+    }
+    double squares = 0;
+    for (double rarity : nats) {
+      squares += rarity * rarity;
+    }
+    for (int i = 0; i < nats.length; i++) {
+      nats[i] *= nats[i] * whole / squares;
+    }
+    return name(words, nats, whole, name.shape(), alias);
+  }
+
+  private static double[] rarities(List<String> words, Weights weights) {
+    double[] nats = new double[words.size()];
+    for (int i = 0; i < nats.length; i++) {
+      nats[i] = Math.max(LEAST, word(words.get(i), weights));
+    }
+    return nats;
+  }
+
+  private static ValueWords name(
+      List<String> words, double[] nats, double most, NameForm shape, ValueWords alias) {
+    int[] units = new int[nats.length];
+    int sum = 0;
+    for (int i = 0; i < nats.length; i++) {
+      units[i] = WeightedValue.units(Math.min(most, nats[i]));
+      sum += units[i];
+    }
+    return new ValueWords(
+        words.toArray(new String[0]),
+        units,
+        Math.min(sum, WeightedValue.units(most)),
+        shape,
+        alias);
+  }
+
+  /** Null for a placeholder. The year and the day of the year are independent. */
+  private static WeightedValue date(String digits, Weights weights) {
+    IdfTable rarities = weights.rarities();
+    if (rarities.has(IdfKeys.placeholder(digits))) {
+      return null;
+    }
+    double nats = datePart(digits, 4, rarities);
+    return code(
+        digits, nats + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), rarities)), 0);
+  }
+
+  private static double datePart(String digits, int length, IdfTable rarities) {
+    double evenly = DATE_PARTS[length / 2 - 2];
+    return Math.min(evenly, rarities.get(IdfKeys.date(IdfKeys.datePart(digits, length)), evenly));
+  }
+
+  private static WeightedValue identifier(String code, Weights weights) {
+    double unlisted = weights.unique() + 2 * SUREST;
+    IdfTable rarities = weights.rarities();
+    double whole = rarities.get(TokenizedField.token(IdfKeys.IDENTIFIER, code), unlisted);
+    double crowd = rarities.get(IdfKeys.series(code), rarities.get(IdfKeys.ANY_SERIES, 0));
+    double near = Math.max(0, whole - 1.5 * SUREST) * (1 - crowd / IdfKeys.CROWDED);
+    return code(code, whole, near);
+  }
+
+  private static WeightedValue code(String code, double whole, double near) {
+    return WeightedValue.of(
+        new ValueWords(code, WeightedValue.units(whole), WeightedValue.units(near)));
+  }
+
+  private static double rarity(String key, String text, Weights weights) {
+    return weights.rarities().get(TokenizedField.token(key, text), weights.field(key).unlisted());
+  }
+}

@@ -1,0 +1,254 @@
+package coref.model.features;
+
+import coref.model.codec.Hashes;
+import coref.model.features.TokenizedField.Kind;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns the attributes and the context of one mention into {@link TokenizedField}s. */
+final class FieldTokenizer {
+  private static final int MOST_PARTS = 8;
+  private static final int MOST_ITEMS = 32;
+  private static final int PHONE_DIGITS = 7;
+
+  /** Added to a hash, so that a value's halves are neither each other nor words. */
+  private static final long FIRST_HALF = 1;
+
+  private static final long SECOND_HALF = 2;
+
+  private static final LongSet STREET_WORDS =
+      LongOpenHashSet.toSet(
+          WordList.labelled("street-words.txt").keySet().stream().mapToLong(WordBuffer::hash));
+
+  private static final LongSet LEGAL_FORMS =
+      LongOpenHashSet.toSet(
+          WordList.synonyms("legal-forms.txt").keySet().stream().mapToLong(WordBuffer::hash));
+
+  private final WordBuffer words = new WordBuffer();
+
+  /**
+   * The hashes of the parts of the field that is being read, odd if {@link TokenizedField#isWhole}.
+   */
+  private long[] parts = new long[16];
+
+  private int count;
+
+  /** The words around a name. Its own words have been counted already. */
+  TokenizedField context(String text, ParsedName name) {
+    long[] own = new long[name.words().size()];
+    for (int i = 0; i < own.length; i++) {
+      own[i] = WordBuffer.hash(name.words().get(i));
+    }
+    words.read(text, WordNormalizer.MOST_IN_TEXT);
+    for (int i = 0; i < words.count(); i++) {
+      long hash = words.hash(i);
+      if (addPostcodeAt(i)) {
+        i++;
+      } else if (words.length(i) > 1 && !contains(own, own.length, hash)) {
+        addPart(hash);
+      }
+    }
+    return finish("context", Kind.TEXT);
+  }
+
+  TokenizedField attribute(String key, String value) {
+    if (key.equals("associates") || value.indexOf(';') >= 0) {
+      addItems(value.replace("-", ""), key.equals("associates"));
+      return finish(key, Kind.LIST);
+    }
+    switch (key) {
+      case "address" -> addAddress(value);
+      case "postcode" -> addPostcode(value);
+      case "phone" -> addEnd(value, PHONE_DIGITS);
+      case "email", "city", "region", "country", "birth_place" -> addEnd(value, Integer.MAX_VALUE);
+      case "org" -> addOrganization(ParsedName.ofCompany(value).words());
+      default -> addWholeAndWords(value);
+    }
+    return finish(key, count > ParsedName.MOST_WORDS + 1 ? Kind.TEXT : Kind.VALUE);
+  }
+
+  private void addItems(String list, boolean names) {
+    for (int from = 0, to;
+        from < list.length() && count < WordNormalizer.MOST_IN_TEXT;
+        from = to + 1) {
+      to = list.indexOf(';', from);
+      to = to < 0 ? list.length() : to;
+      String item = list.substring(from, to);
+      int last = words.read(item, MOST_PARTS).count() - 1;
+      if (names && last > 0 && LEGAL_FORMS.contains(words.hash(last))) {
+        addCompany(ParsedName.ofCompany(item).words());
+      } else if (!names || last < 2 || !addPerson(ParsedName.ofPerson(item).words())) {
+        addItem();
+      } else if (item.indexOf(',') < 0 && words.length(0) > 1 && words.length(1) > 1) {
+        // It may as well be a company without its legal form, which counts by its first two words.
+        addWhole(Hashes.of(0, words.hash(0)) + Hashes.of(0, words.hash(1)));
+      }
+    }
+  }
+
+  /** Its words in any order and without initials, as items are mostly names. */
+  private void addItem() {
+    long all = 0;
+    long spelled = 0;
+    int longWords = 0;
+    for (int i = 0; i < words.count(); i++) {
+      long hash = Hashes.of(0, words.hash(i));
+      all += hash;
+      spelled += words.length(i) > 1 ? hash : 0;
+      longWords += words.length(i) > 1 ? 1 : 0;
+    }
+    if (words.count() == 1) {
+      addPart(words.hash(0)); // As a list of that one item, which has no semicolon, would give.
+    } else if (words.count() > 1) {
+      addWhole(longWords > 1 ? spelled : all);
+    }
+  }
+
+  /** Without titles and middle names. Returns false if too little would be left. */
+  private boolean addPerson(List<String> name) {
+    boolean telling = name.size() > 1 && name.get(0).length() > 1;
+    if (telling) {
+      addPair(name.get(0), name.get(name.size() - 1));
+    }
+    return telling;
+  }
+
+  /** Its first two words: the later ones are often left out. */
+  private void addCompany(List<String> name) {
+    if (name.size() == 1) {
+      addPart(WordBuffer.hash(name.get(0)));
+    } else {
+      addPair(name.get(0), name.get(1));
+    }
+  }
+
+  /** As {@link #addItem} would add the two. */
+  private void addPair(String one, String other) {
+    addWhole(Hashes.of(0, WordBuffer.hash(one)) + Hashes.of(0, WordBuffer.hash(other)));
+  }
+
+  private void addOrganization(List<String> name) {
+    if (name.size() == 1) {
+      addWholeAndWords(name.get(0));
+    } else {
+      name.forEach(word -> addPart(WordBuffer.hash(word)));
+      addCompany(name);
+    }
+  }
+
+  /** Adds a postcode of two words, such as "LS1 4AP", if one begins here. */
+  private boolean addPostcodeAt(int word) {
+    boolean found =
+        word + 1 < words.count()
+            && words.length(word + 1) == 3
+            && words.length(word) <= 4
+            && words.hasDigit(word)
+            && words.hasDigit(word + 1);
+    if (found) {
+      addWhole(words.hash(words.start(word), words.start(word + 2)));
+    }
+    return found;
+  }
+
+  private void addWholeAndWords(String value) {
+    words.read(value, WordNormalizer.MOST_IN_TEXT);
+    for (int i = 0; i < words.count(); i++) {
+      addPart(words.hash(i));
+    }
+    int length = words.length();
+    if (words.count() > 1) {
+      addWhole(words.hash(0, length));
+    } else if (length >= 6) {
+      // A typo leaves one half intact.
+      addPart(words.hash(0, length / 2) + FIRST_HALF);
+      addPart(words.hash(length / 2, length) + SECOND_HALF);
+    }
+  }
+
+  /** The words that name the street or the town, and each number with the word after it. */
+  private void addAddress(String value) {
+    words.read(value, 2 * MOST_PARTS);
+    boolean afterNumber = false;
+    for (int i = 0; i < words.count(); i++) {
+      long hash = words.hash(i);
+      if (STREET_WORDS.contains(hash)) {
+        continue;
+      }
+      if (i > 1 && count < MOST_PARTS && addPostcodeAt(i)) {
+        i++;
+        afterNumber = false;
+        continue;
+      }
+      if (afterNumber) {
+        long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
+        parts[count - 1] = Hashes.of(parts[count - 1], beginning) | 1;
+      }
+      if (count == MOST_PARTS) {
+        return;
+      }
+      addPart(hash);
+      afterNumber = words.hasDigit(i);
+    }
+  }
+
+  /** The code and its district. */
+  private void addPostcode(String value) {
+    addEnd(value, Integer.MAX_VALUE);
+    if (words.length() >= 5) {
+      addPart(words.hash(0, words.length() - 2));
+    }
+  }
+
+  /** The last characters. A phone's do not depend on how the country and the area are written. */
+  private void addEnd(String value, int characters) {
+    int length = words.read(value, WordNormalizer.MOST_JOINED).length();
+    if (length > 0) {
+      long hash = words.hash(Math.max(0, length - characters), length);
+      // One word is the same token as it would be in an address or a text.
+      add(hash << 1 | (words.count() == 1 && length <= characters ? 0 : 1));
+    }
+  }
+
+  private void addPart(long hash) {
+    add(hash << 1);
+  }
+
+  private void addWhole(long hash) {
+    add(hash << 1 | 1);
+  }
+
+  private void add(long part) {
+    if (count == parts.length) {
+      parts = Arrays.copyOf(parts, 4 * count);
+    }
+    parts[count++] = part;
+  }
+
+  private TokenizedField finish(String key, Kind shape) {
+    int distinct = 0;
+    for (int i = 0; i < count; i++) {
+      long token = TokenizedField.token(key, parts[i] >>> 1, (parts[i] & 1) == 1);
+      if (!contains(parts, distinct, token)) {
+        parts[distinct++] = token;
+      }
+    }
+    count = 0;
+    if (shape == Kind.LIST && distinct > MOST_ITEMS) {
+      // The lowest hashes: two long lists keep the same ones of the items that they share.
+      Arrays.sort(parts, 0, distinct);
+      distinct = MOST_ITEMS;
+    }
+    return new TokenizedField(key, shape, Arrays.copyOf(parts, distinct));
+  }
+
+  static boolean contains(long[] hashes, int length, long hash) {
+    for (int i = 0; i < length; i++) {
+      if (hashes[i] == hash) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

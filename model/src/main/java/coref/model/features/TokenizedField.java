@@ -1,0 +1,47 @@
+package coref.model.features;
+
+import coref.model.codec.Hashes;
+
+/**
+ * An attribute of which an entity may have many values, or the context, as hashed tokens.
+ *
+ * @param tokens distinct, and different from those of any other key
+ */
+public record TokenizedField(String key, Kind shape, long[] tokens) {
+  /** How the tokens of one mention relate. */
+  public enum Kind {
+    /** One value and its parts, so that a value that is nearly the same shares some. */
+    VALUE,
+    /** Items that each stand alone. */
+    LIST,
+    /** The words of running text. */
+    TEXT
+  }
+
+  /** The token that stands for a word under a key. */
+  public static long token(String key, String word) {
+    return token(key, WordBuffer.hash(word), false);
+  }
+
+  static long token(String key, long hash, boolean whole) {
+    return ((Hashes.of(0, hash) << 1) | (whole ? 1 : 0)) ^ salt(key);
+  }
+
+  private static long salt(String key) {
+    return (key.hashCode() * 0x9E3779B97F4A7C15L) << 1;
+  }
+
+  /** What a token stands for, under whatever key: one source's employer is another's prose. */
+  public long anywhere(long token) {
+    return token ^ salt(key);
+  }
+
+  /** Whether a token stands for a whole value, or a house. Those are far rarer than mere words. */
+  public static boolean isWhole(long token) {
+    return (token & 1) == 1;
+  }
+
+  public boolean has(long token) {
+    return FieldTokenizer.contains(tokens, tokens.length, token);
+  }
+}

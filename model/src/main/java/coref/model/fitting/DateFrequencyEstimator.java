@@ -1,0 +1,67 @@
+package coref.model.fitting;
+
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.IdfTable;
+import coref.model.features.Features;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Lists the rarity of years of birth and of days of the year, and the dates that stand for
+ * "unknown". It counts families and takes no partition: counted by entity, a date that the unjoined
+ * aliases of one person share would seem common, and would keep them apart.
+ */
+final class DateFrequencyEstimator {
+  /** A placeholder has this many times the families of any date beside it. */
+  private static final int PLACEHOLDER = 10;
+
+  private DateFrequencyEstimator() {}
+
+  static void list(List<SampledMention> sample, IdfTable rarities) {
+    Map<String, Set<String>> families = new HashMap<>();
+    for (SampledMention observation : sample) {
+      Features features = observation.features();
+      if (observation.uniform() && features.birthDate() != null) {
+        families
+            .computeIfAbsent(features.birthDate(), date -> new HashSet<>())
+            .add(features.name().clan(true));
+      }
+    }
+    Map<String, Integer> parts = new HashMap<>();
+    double[] totals = new double[3];
+    families.forEach(
+        (date, holders) -> {
+          if (holders.size() > PLACEHOLDER * mostBeside(date, families)) {
+            rarities.put(IdfKeys.placeholder(date), 1);
+            return;
+          }
+          for (int length = 4; length <= date.length(); length += 2) {
+            parts.merge(IdfKeys.datePart(date, length), holders.size(), Integer::sum);
+            totals[length / 2 - 2] += holders.size();
+          }
+        });
+    for (String date : families.keySet()) {
+      for (int length = 4; length <= date.length(); length += 2) {
+        String part = IdfKeys.datePart(date, length);
+        int count = parts.getOrDefault(part, 0);
+        if (count >= FrequencyEstimator.LISTED) {
+          rarities.put(IdfKeys.date(part), StrictMath.log(totals[length / 2 - 2] / (count - 1)));
+        }
+      }
+    }
+  }
+
+  /** Of the same day a year off, and of the next and the last day. At least 1. */
+  private static int mostBeside(String date, Map<String, Set<String>> families) {
+    long year = date.length() == 4 ? 1 : date.length() == 6 ? 100 : 10_000;
+    int most = 1;
+    for (long step : new long[] {-year, year, -1, 1}) {
+      String beside = Long.toString(Long.parseLong(date) + step);
+      most = Math.max(most, families.getOrDefault(beside, Set.of()).size());
+    }
+    return most;
+  }
+}

@@ -1,0 +1,142 @@
+package coref.model.fitting;
+
+import coref.model.comparison.ComparisonLevel;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.NameVocabulary;
+import coref.model.comparison.SingleValuedField;
+import coref.model.factors.DisagreementCosts;
+import coref.model.factors.TokenWeighting;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.TokenizedField;
+import java.util.List;
+
+/**
+ * Turns the rates at which a trait's values differ into costs. A value costs minus the log of its
+ * rate. One that could be a relative's costs more, since relatives share what strangers do not, and
+ * the other factors take all that for proof.
+ */
+final class DisagreementCostEstimator {
+  /** The share of a mention's lists and text that a large entity has by chance. */
+  private static final double CHANCE_SHARE = 0.8;
+
+  /** Where there are no relatives, errors are often copied: a repeat costs only this share. */
+  private static final double COPIED = 0.4;
+
+  /** What each step in the root of a rival's count costs, in repeats of a conflict. */
+  private static final double RIVALRY = 2;
+
+  /**
+   * For a difference that tells little: a lookalike, a family name where the given name agrees, or
+   * a legal form, which companies change and clerks guess.
+   */
+  private static final double MINOR = 0.22;
+
+  private static final int MENTIONS_TO_WEIGH = 2000;
+
+  private final Weights weights;
+  private final NameVocabulary vocabulary;
+  private final HouseholdEstimate lookalikes;
+
+  /** In nats: what a mention can earn from a relative, and from any large entity. */
+  private final double fromRelatives;
+
+  private final double byChance;
+
+  /** How far the corpus lacks the dates and identifiers that can prove a renaming. */
+  private final double unproven;
+
+  /** How far an identifier proves anything. 0 if the sample has none. */
+  private final double identifying;
+
+  DisagreementCostEstimator(
+      List<SampledMention> sample, NameVocabulary vocabulary, Weights weights) {
+    this.vocabulary = vocabulary;
+    this.weights = weights;
+    lookalikes = HouseholdEstimate.of(sample, weights);
+    List<Features> some =
+        sample.stream().limit(MENTIONS_TO_WEIGH).map(SampledMention::features).toList();
+    double all = 0;
+    double listsAndText = 0;
+    double coded = 0;
+    for (Features features : some) {
+      List<TokenizedField> fields = features.fields();
+      all += TokenWeighting.weight(fields, weights);
+      listsAndText +=
+          TokenWeighting.weight(
+              fields.stream().filter(field -> field.shape() != TokenizedField.Kind.VALUE).toList(),
+              weights);
+      coded += features.hasCode() ? 1 : 0;
+    }
+    int count = some.size() + 1;
+    // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
+    double surplus = all / count - (double) weights.against() / FixedPoint.NAT;
+    fromRelatives = lookalikes.strictness() * Math.max(weights.unique() / 2, surplus);
+    byChance = CHANCE_SHARE * listsAndText / count;
+    boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);
+    identifying = identified ? lookalikes.identifying() : 0;
+    unproven = WeightEstimator.lack(coded / count);
+  }
+
+  /**
+   * @param rates by relation
+   * @param nameConflict as a score: each repeat of an unrelated name, which an identifier can pay
+   *     for
+   */
+  DisagreementCosts of(SingleValuedField trait, double[] rates, long nameConflict) {
+    long[] first = new long[rates.length];
+    long[] again = new long[rates.length];
+    long[] rivalry = new long[rates.length];
+    double importance = importance(trait);
+    for (ComparisonLevel relation :
+        ComparisonLevel.ALL.stream().filter(ComparisonLevel::isNoise).toList()) {
+      int r = relation.ordinal();
+      double cost = importance * (-StrictMath.log(rates[r]) + surcharge(relation));
+      double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
+      first[r] = WeightEstimator.score(cost);
+      double conflict = Math.max(repeat, importance * byChance);
+      // Where no code tells two people of similar names apart, what they share by chance must not
+      // join them. That grows with their mentions, however large the entity is.
+      double similar = weights.person() && !relation.isRivalry() ? COPIED * unproven * byChance : 0;
+      again[r] =
+          WeightEstimator.score(
+              switch (relation) {
+                case CONFLICT -> conflict;
+                case RENAMING, LOOKALIKE -> unproven * conflict;
+                default -> similar;
+              });
+      boolean free = relation == ComparisonLevel.SPELLING || relation == ComparisonLevel.CONFLICT;
+      rivalry[r] = WeightEstimator.score(free ? 0 : RIVALRY * repeat);
+    }
+    long proof = trait == SingleValuedField.IDENTIFIER ? Math.round(identifying * nameConflict) : 0;
+    long discord =
+        trait == SingleValuedField.NAME
+            ? Math.round(2 * identifying * again[ComparisonLevel.CONFLICT.ordinal()])
+            : 0;
+    return new DisagreementCosts(
+        trait,
+        vocabulary,
+        first,
+        again,
+        rivalry,
+        WeightEstimator.score(1 - lookalikes.strictness()),
+        proof,
+        discord,
+        weights.strangers());
+  }
+
+  private double importance(SingleValuedField trait) {
+    if (trait == SingleValuedField.IDENTIFIER) {
+      return lookalikes.identifying();
+    }
+    return trait == SingleValuedField.QUALIFIER && !weights.person() ? MINOR : 1;
+  }
+
+  private double surcharge(ComparisonLevel relation) {
+    boolean minor =
+        relation == ComparisonLevel.LOOKALIKE
+            || (relation == ComparisonLevel.RENAMING && weights.person());
+    double share = minor ? MINOR : 1;
+    return relation.isRivalry() ? share * Math.max(fromRelatives, byChance) : 0;
+  }
+}

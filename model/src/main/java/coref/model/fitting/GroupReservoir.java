@@ -1,0 +1,127 @@
+package coref.model.fitting;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Of items that come in groups, the groups with the lowest hashes, as many as fit whole. Of a large
+ * group it keeps the items of lowest rank. What is kept does not depend on the order of offers.
+ *
+ * <p>A long item counts as several, so that the bytes are bounded as well.
+ */
+public final class GroupReservoir {
+  private static final int ORDINARY_BYTES = 512;
+
+  private record Item(long rank, byte[] bytes) {
+    int weight() {
+      return Math.max(1, bytes.length / ORDINARY_BYTES);
+    }
+  }
+
+  private final class ItemGroup {
+    final TreeSet<Item> items = new TreeSet<>(ORDER);
+    int weight;
+
+    /** The lowest item that did not fit, or null. */
+    Item limit;
+
+    void offer(Item item) {
+      if ((limit == null || ORDER.compare(item, limit) < 0) && items.add(item)) {
+        weight += item.weight();
+      }
+      while (weight > perGroup && items.size() > 1) {
+        limit = items.pollLast();
+        weight -= limit.weight();
+      }
+    }
+
+    /** A full group takes the same room whichever items it ends up with. */
+    int room() {
+      return limit == null ? weight : perGroup;
+    }
+  }
+
+  private static final Comparator<Item> ORDER =
+      Comparator.comparingLong(Item::rank).thenComparing(Item::bytes, Arrays::compare);
+
+  private final int capacity;
+  private final int perGroup;
+  private final TreeMap<Long, ItemGroup> groups = new TreeMap<>();
+  private int size;
+
+  /** The lowest group that did not fit. */
+  private long limit = Long.MAX_VALUE;
+
+  public GroupReservoir(int capacity, int perGroup) {
+    this.capacity = capacity;
+    this.perGroup = perGroup;
+  }
+
+  public boolean wants(long group) {
+    return group < limit;
+  }
+
+  /** It wants the groups below this. More items can only lower it. */
+  public long limit() {
+    return limit;
+  }
+
+  /** Whether no group was turned away. */
+  public boolean isWhole() {
+    return limit == Long.MAX_VALUE;
+  }
+
+  public void offer(long group, long rank, byte[] bytes) {
+    if (!wants(group)) {
+      return;
+    }
+    ItemGroup kept = groups.computeIfAbsent(group, g -> new ItemGroup());
+    size -= kept.room();
+    kept.offer(new Item(rank, bytes));
+    size += kept.room();
+    while (size > capacity) {
+      lowerLimit(groups.lastKey());
+    }
+  }
+
+  private void lowerLimit(long group) {
+    limit = Math.min(limit, group);
+    while (!groups.isEmpty() && groups.lastKey() >= limit) {
+      size -= groups.pollLastEntry().getValue().room();
+    }
+  }
+
+  public List<byte[]> items() {
+    List<byte[]> all = new ArrayList<>(size);
+    groups.values().forEach(group -> group.items.forEach(item -> all.add(item.bytes)));
+    return all;
+  }
+
+  /** The items, by group. */
+  List<List<byte[]>> groups() {
+    return groups.values().stream()
+        .map(group -> group.items.stream().map(Item::bytes).toList())
+        .toList();
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.fixed64(limit).varint(groups.values().stream().mapToLong(kept -> kept.items.size()).sum());
+    groups.forEach(
+        (group, kept) ->
+            kept.items.forEach(item -> out.fixed64(group).signed(item.rank).bytes(item.bytes)));
+  }
+
+  /** Adds what another wrote. A group that it turned away would be incomplete here, so it goes. */
+  public void merge(ByteReader in) {
+    lowerLimit(in.fixed64());
+    for (int left = in.count(); left > 0; left--) {
+      offer(in.fixed64(), in.signed(), in.bytes());
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package coref.model.fitting;
+
+import coref.model.codec.Hashes;
+import coref.model.comparison.NameVocabulary;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.WeightedValue;
+import coref.model.factors.ValueWeighting;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.TokenizedField;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/**
+ * What it means when two mentions of one clan share a rare value, and yet conflict. In a register
+ * they are a household or a group of companies; in a noisy list they are one entity. Noise spoils a
+ * name or a date, and relatives differ in both, so the sample can tell which. It takes no
+ * partition, so a search that has merged the households cannot hide them.
+ *
+ * @param strictness the share of such conflicts of names that mark a relative, and are no mere
+ *     noise
+ * @param identifying from 0, if identifiers differ from filing to filing, to 1
+ */
+record HouseholdEstimate(double strictness, double identifying) {
+  /** At this share of conflicts between mentions of one name, identifiers count half. */
+  private static final double UNSTEADY = 0.4;
+
+  private static final double IMAGINED = 20;
+
+  /** How often something held, among pairs. */
+  private static final class Rate {
+    double pairs;
+    double held;
+
+    void count(boolean holds) {
+      pairs++;
+      held += holds ? 1 : 0;
+    }
+
+    double value(double assumed) {
+      return (held + IMAGINED * assumed) / (pairs + IMAGINED);
+    }
+  }
+
+  static HouseholdEstimate of(List<SampledMention> sample, Weights weights) {
+    Rate relatives = new Rate();
+    Rate identifiers = new Rate();
+    forEachPair(
+        sample,
+        weights,
+        one -> one.birthDate() != null,
+        (one, other) -> {
+          if (differ(SingleValuedField.NAME, one, other, weights)) {
+            relatives.count(differ(SingleValuedField.BIRTH_DATE, one, other, weights));
+          }
+        });
+    forEachPair(
+        sample,
+        weights,
+        one -> one.identifier() != null,
+        (one, other) -> {
+          boolean conflict = differ(SingleValuedField.IDENTIFIER, one, other, weights);
+          if (differ(SingleValuedField.NAME, one, other, weights)) {
+            relatives.count(conflict);
+          } else if (ValueWeighting.of(SingleValuedField.NAME, one, weights).nats()
+              > weights.unique()) {
+            identifiers.count(conflict);
+          }
+        });
+    // With nothing to go by: two names with legal forms are meant to be exact, others less so.
+    double formal =
+        sample.stream().filter(one -> one.features().name().qualifier() != null).count()
+            / (sample.size() + 1.0);
+    double assumed = (1 + (weights.person() ? 0 : 3 * formal * formal)) / 4;
+    double unsteady = identifiers.value(0) / UNSTEADY;
+    return new HouseholdEstimate(relatives.value(assumed), fading(unsteady * unsteady));
+  }
+
+  /** From 1 at 0, through a half at 1, to 0. */
+  private static double fading(double ratio) {
+    return 1 / (1 + ratio * ratio);
+  }
+
+  /**
+   * Pairs each mention with one before it that has the same clan and a rare value in common, or
+   * failing that a rare word, which strangers share more often.
+   */
+  private static void forEachPair(
+      List<SampledMention> sample,
+      Weights weights,
+      Predicate<Features> eligible,
+      BiConsumer<Features, Features> action) {
+    Long2ObjectMap<Features> lastHolder = new Long2ObjectOpenHashMap<>();
+    for (SampledMention observation : sample) {
+      Features one = observation.features();
+      if (!observation.withClan() || !eligible.test(one)) {
+        continue;
+      }
+      long clan = Hashes.of(one.name().clan(weights.person()));
+      Features other = null;
+      boolean byWhole = false;
+      for (TokenizedField field : one.fields()) {
+        for (long token : field.tokens()) {
+          if (isRare(token, weights)) {
+            Features last = lastHolder.put(Hashes.of(clan, token), one);
+            if (last != null && (TokenizedField.isWhole(token) || !byWhole)) {
+              other = last;
+              byWhole = TokenizedField.isWhole(token);
+            }
+          }
+        }
+      }
+      if (other != null) {
+        action.accept(one, other);
+      }
+    }
+  }
+
+  static boolean isRare(long token, Weights weights) {
+    return !weights.rarities().has(token);
+  }
+
+  private static boolean differ(
+      SingleValuedField trait, Features one, Features other, Weights weights) {
+    WeightedValue mine = ValueWeighting.of(trait, one, weights);
+    WeightedValue theirs = ValueWeighting.of(trait, other, weights);
+    return mine != null
+        && theirs != null
+        && trait.areRivals(mine, theirs, NameVocabulary.empty(weights.person()));
+  }
+}

@@ -1,0 +1,83 @@
+package coref.model.fitting;
+
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.IdfTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * Measures how crowded each series of identifiers is. Where numbers are dealt in order, one that is
+ * a slip away belongs to a real stranger, and often to one of the same place and age.
+ *
+ * <p>A thin sample of a vast register hardly ever holds two neighbours. But the gaps between its
+ * sorted identifiers are the true gaps times its thinness, so they tell as much at any size.
+ */
+final class IdentifierDensityEstimator {
+  /** A gap spans this many identifiers, so that one entity's typos do not pass for a crowd. */
+  private static final int SPAN = 6;
+
+  /** How many texts are one slip from an identifier, for each of its characters. */
+  private static final int SLIPS = 10;
+
+  private static final int LISTED = 8;
+
+  private static final class Mean {
+    double sum;
+    int count;
+
+    void add(double value) {
+      sum += value;
+      count++;
+    }
+  }
+
+  private IdentifierDensityEstimator() {}
+
+  /** Lists, for each series and for all, how many others are a slip from one of its identifiers. */
+  static void list(List<SampledMention> sample, PopulationEstimate population, IdfTable rarities) {
+    TreeSet<String> distinct =
+        new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(code -> code));
+    int given = 0;
+    for (SampledMention observation : sample) {
+      if (observation.uniform() && observation.features().identifier() != null) {
+        distinct.add(observation.features().identifier());
+        given++;
+      }
+    }
+    double coded = given / (1.0 + sample.stream().filter(SampledMention::uniform).count());
+    double thinness =
+        Math.max(1, Math.min(1 / population.drawn(), coded * population.entities() / (given + 1)));
+    List<String> codes = new ArrayList<>(distinct);
+    Map<Long, Mean> crowds = new HashMap<>();
+    for (int i = 0; i + SPAN < codes.size(); i++) {
+      String code = codes.get(i);
+      double taken = Math.min(1, thinness * SPAN / gap(code, codes.get(i + SPAN)));
+      double neighbours = Math.min(IdfKeys.CROWDED, taken * SLIPS * code.length());
+      crowds.computeIfAbsent(IdfKeys.series(code), series -> new Mean()).add(neighbours);
+      crowds.computeIfAbsent(IdfKeys.ANY_SERIES, series -> new Mean()).add(neighbours);
+    }
+    crowds.forEach(
+        (series, crowd) -> {
+          if (crowd.count >= LISTED) {
+            rarities.put(series, crowd.sum / crowd.count);
+          }
+        });
+  }
+
+  /** How many identifiers could lie from one to a later one. */
+  private static double gap(String from, String to) {
+    if (from.length() != to.length()) {
+      return Double.MAX_VALUE;
+    }
+    double gap = 0;
+    for (int i = 0; i < from.length(); i++) {
+      int radix = from.charAt(i) <= '9' && to.charAt(i) <= '9' ? 10 : 26;
+      gap = gap * radix + (Character.digit(to.charAt(i), 36) - Character.digit(from.charAt(i), 36));
+    }
+    return Math.max(1, Math.abs(gap));
+  }
+}

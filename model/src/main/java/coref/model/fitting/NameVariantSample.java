@@ -1,0 +1,72 @@
+package coref.model.fitting;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.features.AttributeKeys;
+import coref.model.features.WordNormalizer;
+import coref.model.mentions.Mention;
+import java.util.List;
+
+/**
+ * A sample of persons, each with the ways in which their name is written. It is drawn by
+ * identifier, and by birth date and family name, so it needs no partition. It keeps nothing but
+ * names, and so holds many times the persons of the sample by clan: enough to learn nicknames from.
+ */
+public final class NameVariantSample {
+  /** More names under one identifier are those of strangers who share a placeholder. */
+  private static final int MAX_NAMES = 8;
+
+  /** A shorter date lacks its day, and a shorter identifier is often a stand-in. */
+  private static final int MIN_CODE = 8;
+
+  private final GroupReservoir reservoir;
+
+  /** Both limits count mentions. */
+  public NameVariantSample(int capacity, int perPerson) {
+    reservoir = new GroupReservoir(capacity, perPerson);
+  }
+
+  /** Offers the mention of a person, with the words of its name. */
+  public void offer(Mention mention, List<String> words) {
+    String given = words.get(0);
+    String family = words.get(words.size() - 1);
+    if (words.size() == 1 || given.length() == 1 || family.length() == 1) {
+      return;
+    }
+    // Nearly all mentions are turned away, so they are drawn by the values as written.
+    mention
+        .attrs()
+        .forEach(
+            (key, value) -> {
+              String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.canonical(key);
+              boolean born = canonical.equals("birth_date");
+              if (born || canonical.equals("identifier")) {
+                long person = Hashes.of(Hashes.of(value), born ? WordNormalizer.sound(family) : 0);
+                if (reservoir.wants(person)) {
+                  byte[] name = (given + " " + family).getBytes(UTF_8);
+                  reservoir.offer(person, Hashes.of(mention.id()), name);
+                }
+              }
+            });
+  }
+
+  /** For each person who has several, the distinct pairs of a first and a last word. */
+  List<List<String[]>> byPerson() {
+    return reservoir.groups().stream()
+        .map(names -> names.stream().map(name -> new String(name, UTF_8)).distinct().toList())
+        .filter(names -> names.size() > 1 && names.size() <= MAX_NAMES)
+        .map(names -> names.stream().map(name -> name.split(" ")).toList())
+        .toList();
+  }
+
+  public void writeTo(ByteWriter out) {
+    reservoir.writeTo(out);
+  }
+
+  public void merge(ByteReader in) {
+    reservoir.merge(in);
+  }
+}

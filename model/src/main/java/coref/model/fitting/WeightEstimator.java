@@ -1,0 +1,133 @@
+package coref.model.fitting;
+
+import coref.model.codec.Hashes;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.IdfKeys;
+import coref.model.comparison.NameVocabulary;
+import coref.model.factors.DisagreementCosts;
+import coref.model.factors.FieldWeights;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Estimates the weights of one type of mention, taking a partition of the sample for the truth. */
+public final class WeightEstimator {
+  /** The world is larger than a small corpus: this many more entities could have been in it. */
+  static final int UNSEEN_ENTITIES = 100;
+
+  private final boolean person;
+  private final long corpusSize;
+  private final List<SampledMention> observations;
+  private final NameAmbiguityEstimator nameWords;
+  private final TextIdfEstimator texts;
+  private final List<List<String[]>> variants;
+
+  public WeightEstimator(
+      boolean person,
+      long corpusSize,
+      List<SampledMention> observations,
+      NameVariantSample variants) {
+    this.variants = person ? variants.byPerson() : List.of();
+    this.person = person;
+    this.corpusSize = corpusSize;
+    this.observations = observations;
+    nameWords = new NameAmbiguityEstimator(observations, corpusSize);
+    texts = new TextIdfEstimator(observations);
+  }
+
+  public List<SampledMention> observations() {
+    return observations;
+  }
+
+  /**
+   * Weights to start from, by a guess at how many entities {@linkplain InitialNameClusters bear}
+   * each name.
+   */
+  public Weights guess() {
+    Map<Long, InitialNameClusters> names = new HashMap<>();
+    long[] labels = new long[observations.size()];
+    for (int i = 0; i < labels.length; i++) {
+      Features features = observations.get(i).features();
+      labels[i] = IdfKeys.wholeName(features.name().words(), person);
+      names.computeIfAbsent(labels[i], name -> new InitialNameClusters()).add(features);
+    }
+    for (int i = 0; i < labels.length; i++) {
+      Features features = observations.get(i).features();
+      int bearer =
+          names
+              .get(labels[i])
+              .which(features, person ? nameWords.doubt(features.name().words()) : 0);
+      labels[i] = Hashes.of(labels[i], bearer);
+    }
+    List<List<SampledMention>> entities = group(labels);
+    // Guessed entities are mixtures, and would seem to have every value. One mention stands for
+    // each.
+    FrequencyEstimator census =
+        new FrequencyEstimator(
+            entities.stream().map(entity -> entity.subList(0, 1)).toList(), person);
+    return estimate(census, entities, List.of());
+  }
+
+  /** The weights under which a partition of {@link #observations} is likely. */
+  public Weights estimate(int[] partition) {
+    List<List<SampledMention>> entities = group(Arrays.stream(partition).asLongStream().toArray());
+    return estimate(new FrequencyEstimator(entities, person), entities, entities);
+  }
+
+  /**
+   * @param entities for counting entities and namesakes
+   * @param examples for learning how the mentions of an entity differ; none for a guess
+   */
+  private Weights estimate(
+      FrequencyEstimator census,
+      List<List<SampledMention>> entities,
+      List<List<SampledMention>> examples) {
+    PopulationEstimate population = PopulationEstimate.of(entities, corpusSize);
+    long strangers = score(StrictMath.log(population.entities()));
+    // A guess may only make the first search more careful: where few names repeat, few entities do.
+    double odds = examples.isEmpty() ? Math.min(1, population.odds()) : population.odds();
+    long against = strangers - score(StrictMath.log(odds));
+    Map<String, FieldWeights> fields =
+        FieldWeightEstimator.estimate(census, entities, examples, population);
+
+    // The rest is measured with the weights so far.
+    Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
+    census.rarities().put(IdfKeys.MENTIONS, StrictMath.log1p((double) corpusSize));
+    texts.list(census.rarities());
+    DateFrequencyEstimator.list(observations, census.rarities());
+    IdentifierDensityEstimator.list(observations, population, census.rarities());
+    NameFrequencyEstimator.list(nameWords, entities, population, soFar);
+    DocumentWeightEstimator.list(observations, population, soFar);
+    NameVocabulary vocabulary = NameVocabularyEstimator.estimate(entities, variants, soFar);
+    List<DisagreementCosts> noise =
+        ErrorRateEstimator.estimate(observations, examples, vocabulary, soFar);
+    return new Weights(person, strangers, against, noise, census.rarities(), fields);
+  }
+
+  /** From 1, if no mention has a birth date or an identifier, to 0, if a quarter have. */
+  static double lack(double coded) {
+    return Math.max(0, 1 - 4 * coded);
+  }
+
+  /** What each of an entity's mentions counts for in a rate, so that no giant decides alone. */
+  static double vote(long mentions) {
+    return Math.min(1, 10.0 / mentions);
+  }
+
+  static long score(double nats) {
+    return Math.round(nats * FixedPoint.NAT);
+  }
+
+  private List<List<SampledMention>> group(long[] labels) {
+    Map<Long, List<SampledMention>> entities = new LinkedHashMap<>();
+    for (int i = 0; i < labels.length; i++) {
+      entities.computeIfAbsent(labels[i], label -> new ArrayList<>()).add(observations.get(i));
+    }
+    return new ArrayList<>(entities.values());
+  }
+}

@@ -1,0 +1,102 @@
+package coref.model;
+
+import static coref.model.TestRegister.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SourceClassifierTest {
+  private static final List<Mention> REGISTER = new TestRegister(1).households(400);
+  private static final List<Mention> AUTHORS = authors();
+  private static final Model MIXED =
+      fit(Stream.concat(REGISTER.stream(), AUTHORS.stream()).toList());
+
+  /** Few of the corpus's mentions, and each has one of three journals. */
+  private static List<Mention> authors() {
+    TestRegister register = new TestRegister(2);
+    List<Mention> authors = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      String name = register.word() + " " + register.word();
+      for (int paper = 0; paper < 3; paper++) {
+        authors.add(person(name, "journal", "Acta" + i % 3, "paper", register.word()));
+      }
+    }
+    return authors;
+  }
+
+  private static Model fit(List<Mention> mentions) {
+    SourceClassifier sources = TestRegister.sample(mentions).sources();
+    TrainingSampleBySource sample = new TrainingSampleBySource(sources, 1);
+    mentions.forEach(mention -> sample.samples().get(sources.of(mention)).offer(mention));
+    return Model.fromBytes(Model.fit(sample, TestRegister::partition).toBytes());
+  }
+
+  @Test
+  void eachSourceScoresAsItWouldAlone() {
+    for (List<Mention> source : List.of(AUTHORS, REGISTER)) {
+      Model alone = TestRegister.fit(source);
+      for (List<Mention> entity : List.of(source.subList(0, 2), source.subList(1, 7))) {
+        assertThat(TestRegister.sum(MIXED, entity).terms())
+            .isEqualTo(TestRegister.sum(alone, entity).terms());
+      }
+    }
+  }
+
+  @Test
+  void twoListsOfTheSamePeopleAreOneSource() {
+    List<Mention> both = new ArrayList<>(REGISTER);
+    for (Mention mention : REGISTER) {
+      Map<String, String> attrs = new HashMap<>();
+      mention.attrs().forEach((key, value) -> attrs.put("other_" + key, value));
+      both.add(new Mention("2" + mention.id(), null, mention.type(), mention.name(), attrs, null));
+    }
+    assertThat(TestRegister.sample(both).sources().count()).isOne();
+  }
+
+  @Test
+  void anEntityIsFoundAndJoinedAcrossSources() {
+    Summary filed =
+        MIXED.summarize(
+            person(
+                "Zanele Vexley", "address", "1 Mill Lane", "city", "Ely", "postcode", "P123456"));
+    Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "Acta1", "paper", "Bees"));
+    assertThat(filed.keys()).containsAnyOf(author.keys());
+    assertThat(filed.gain(author)).isPositive().isEqualTo(author.gain(filed));
+  }
+
+  @Test
+  void aValueThatIsCommonInOneSourceIsStillSharedWithAnother() {
+    Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "City1", "paper", "Bees"));
+    Summary filed = MIXED.summarize(person("Zanele Vexley", "city", "City1"));
+    Summary elsewhere = MIXED.summarize(person("Zanele Vexley", "city", "City2"));
+    assertThat(author.gain(filed)).isGreaterThan(author.gain(elsewhere) + FixedPoint.NAT);
+  }
+
+  @Test
+  void anEntityOfSeveralSourcesScoresExactlyWhicheverHasTheMajority() {
+    TestRegister register = new TestRegister(TestRegister.seed());
+    List<Mention> outside = new ArrayList<>(REGISTER.subList(0, 8));
+    outside.addAll(AUTHORS.subList(0, 5));
+    for (Mention filed : REGISTER.subList(0, 3)) {
+      outside.add(person(filed.name(), "journal", "Acta1", "paper", register.word()));
+    }
+    TestRegister.assertExactUnderRandomMoves(MIXED, outside);
+  }
+
+  @Test
+  void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
+    Model before = fit(REGISTER);
+    assertThat(REGISTER)
+        .allMatch(
+            m -> before.kindOf(m) == Model.MAIN_SOURCE && MIXED.kindOf(m) == Model.MAIN_SOURCE);
+    assertThat(AUTHORS).allMatch(m -> before.kindOf(m) == Model.UNFAMILIAR);
+    assertThat(AUTHORS).allMatch(m -> MIXED.kindOf(m) > Model.UNFAMILIAR);
+  }
+}

@@ -1,0 +1,57 @@
+package coref.model.factors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.comparison.ComparisonLevel;
+import coref.model.comparison.FixedPoint;
+import coref.model.comparison.NameVocabulary;
+import coref.model.comparison.SingleValuedField;
+import coref.model.comparison.ValueWords;
+import coref.model.comparison.WeightedValue;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SingleValuedFactorTest {
+  private static final long[] COSTS =
+      LongStream.range(0, ComparisonLevel.ALL.size())
+          .map(relation -> relation * FixedPoint.NAT)
+          .toArray();
+  private static final DisagreementCosts NOISE =
+      new DisagreementCosts(
+          SingleValuedField.IDENTIFIER,
+          NameVocabulary.empty(true),
+          COSTS,
+          COSTS,
+          COSTS,
+          0,
+          0,
+          0,
+          10L * FixedPoint.NAT);
+
+  /** A ballot of many values has an index. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 40})
+  void valuesThatAFeederGaveOneFingerprintScoreAsIfEachHadItsOwn(int distinct) {
+    List<ValueWords> codes =
+        IntStream.range(0, distinct)
+            .mapToObj(i -> new ValueWords(i % 2 == 0 ? "4711000" + i : "zq" + 977 * i, 80 + i, 40))
+            .toList();
+    assertThat(score(codes, code -> new WeightedValue(code.pack(), 7)))
+        .isEqualTo(score(codes, WeightedValue::of));
+  }
+
+  /** The first few have counts of their own, so that fingerprints break no tie among leaders. */
+  private static long score(List<ValueWords> codes, Function<ValueWords, WeightedValue> reader) {
+    SingleValuedFactor slot = new SingleValuedFactor(NOISE);
+    for (int i = 0; i < codes.size(); i++) {
+      for (int mention = 0; mention < Math.max(1, 15 - i); mention++) {
+        slot.add(new SingleValuedFactor(NOISE, reader.apply(codes.get(i))), 1);
+      }
+    }
+    return slot.score();
+  }
+}

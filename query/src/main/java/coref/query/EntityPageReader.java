@@ -1,0 +1,112 @@
+package coref.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.inference.schema.EntityIds;
+import coref.model.mentions.Mention;
+import coref.query.SnapshotReader.EntityListing;
+import coref.query.index.EntityPreview;
+import coref.query.index.NameSpelling;
+import coref.query.results.PageCursor;
+import coref.query.results.ResultPage;
+import coref.query.shard.EntityMembersQuery;
+import coref.query.shard.MentionByHandleQuery;
+import coref.query.shard.ShardClient;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads one page of an entity: its members from its home, for a large one their handles from its
+ * pages, and then the mentions from the shards of their ids.
+ *
+ * @param cursor null for the first page
+ */
+record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
+  CompletableFuture<Optional<EntityListing>> read(long id) {
+    if (id == EntityIds.NONE) {
+      return completedFuture(Optional.empty());
+    }
+    long from = cursor == null ? 0 : cursor.position();
+    return asker
+        .ask(new EntityMembersQuery(id, from, limit))
+        .thenCompose(
+            members -> {
+              EntityPreview entity = members.entity();
+              if (entity == null) {
+                return read(members.successor());
+              }
+              if (cursor != null && (cursor.listing() != id || from >= entity.size())) {
+                throw PageCursor.refused();
+              }
+              return mentionsOf(members)
+                  .thenCombine(
+                      withName(entity, asker),
+                      (mentions, named) -> {
+                        long end = from + mentions.size();
+                        PageCursor next =
+                            end < entity.size() ? new PageCursor(asker.epoch(), id, end) : null;
+                        return Optional.of(
+                            new EntityListing(named, new ResultPage<>(mentions, next)));
+                      });
+            });
+  }
+
+  /**
+   * The entity with a name. Its profile has none once all the mentions with the shown spelling have
+   * left, since it keeps no other as text. Then the first mention's is taken.
+   */
+  static CompletableFuture<EntityPreview> withName(EntityPreview entity, ShardClient asker) {
+    if (!entity.name().isEmpty()) {
+      return completedFuture(entity);
+    }
+    return asker
+        .ask(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, 1))
+        .thenCompose(new EntityPageReader(asker, 1, null)::mentionsOf)
+        .thenApply(first -> NameSpelling.shorten(first.get(0).name()))
+        .thenApply(
+            name ->
+                new EntityPreview(entity.id(), entity.type(), name, entity.size(), entity.attrs()));
+  }
+
+  private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {
+    return asker
+        .askAll(members.pages())
+        .thenCompose(
+            pages ->
+                asker.askAll(
+                    Stream.concat(Stream.of(members.handles()), pages.stream())
+                        .flatMapToLong(LongStream::of)
+                        .mapToObj(
+                            handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit))
+                        .toList()))
+        .thenCompose(this::complete);
+  }
+
+  /** Ends the page where its bytes run out, and fetches those on it that exceeded an even share. */
+  private CompletableFuture<List<Mention>> complete(List<MentionByHandleQuery.Answer> answers) {
+    List<Mention> mentions = new ArrayList<>();
+    List<MentionByHandleQuery> lengthy = new ArrayList<>();
+    long bytes = 0;
+    for (int i = 0; i < answers.size() && bytes < ResultPage.BYTES; i++) {
+      MentionByHandleQuery.Answer answer = answers.get(i);
+      bytes += answer.bytes();
+      mentions.add(answer.mention());
+      if (answer.mention() == null) {
+        lengthy.add(new MentionByHandleQuery(answer.handle(), answer.bytes()));
+      }
+    }
+    return asker
+        .askAll(lengthy)
+        .thenApply(
+            fetched -> {
+              Iterator<MentionByHandleQuery.Answer> next = fetched.iterator();
+              mentions.replaceAll(mention -> mention == null ? next.next().mention() : mention);
+              return mentions;
+            });
+  }
+}

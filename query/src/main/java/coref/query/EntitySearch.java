@@ -1,0 +1,179 @@
+package coref.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.model.mentions.Mention;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.index.AttributeTerms;
+import coref.query.index.NameIndexKey;
+import coref.query.index.NamePostingList;
+import coref.query.index.NamePostingList.PostingRange;
+import coref.query.index.NameSpelling;
+import coref.query.index.SearchName;
+import coref.query.shard.EntitiesByNameQuery;
+import coref.query.shard.EntityPreviewQuery;
+import coref.query.shard.ShardClient;
+import coref.query.shard.SimilarNamesQuery;
+import coref.query.shard.SimilarNamesQuery.NameMatch;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One search. The shard of the name lists its entities, and their homes describe them: two steps.
+ * Only if that finds nobody, or similar names were asked for and the page has room, is the {@link
+ * coref.query.index.FuzzyNameIndex} asked for more names, whose lists are then read in the same
+ * way.
+ *
+ * <p>A search that is narrowed by attributes checks the candidates' profiles as it goes, until the
+ * page is full or the lists end.
+ */
+final class EntitySearch {
+  /** Bounds the shards that one step asks. */
+  private static final int LISTS_AT_ONCE = 32;
+
+  private static final int CHECKED_AT_ONCE = 2 * NamePostingList.MAX_UNINDEXED;
+
+  /** After so many entities that lack the attributes, similar names are given up. */
+  private static final int MAX_REJECTIONS = 2048;
+
+  /** The list of a name that matches so well, from a position on. */
+  private record ListCursor(long list, int score, long from) {}
+
+  private final ShardClient asker;
+  private final SearchRequest query;
+  private final SearchName name;
+  private final Set<Mention.Type> types;
+  private final long[] terms;
+  private final boolean narrowed;
+
+  // One step runs at a time, and each future orders its step before the next.
+  private final SearchCandidates candidates = new SearchCandidates();
+  private boolean usedTermIndex;
+
+  EntitySearch(ShardClient asker, SearchRequest query) {
+    this.asker = asker;
+    this.query = query;
+    this.name = SearchName.of(NameSpelling.shorten(query.name()));
+    this.types =
+        query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
+    this.terms = AttributeTerms.required(query.attrs());
+    this.narrowed = terms.length > 0;
+  }
+
+  CompletableFuture<List<SearchHit>> run() {
+    List<ListCursor> exact =
+        types.stream()
+            .map(
+                type ->
+                    new ListCursor(
+                        NamePostingList.keyOf(name, type), SearchName.EXACT, NamePostingList.START))
+            .toList();
+    return read(exact)
+        .thenCompose(done -> needsSimilarNames() ? readSimilarNames() : completedFuture(null))
+        .thenCompose(done -> describe(narrowed ? 0 : query.limit()))
+        .thenCompose(
+            done ->
+                CompletableFutures.all(
+                    candidates.hits(query.limit()).stream().map(this::withName).toList()));
+  }
+
+  /**
+   * A {@link coref.query.index.TermIndex} lacks the values that an entity has only under a variant
+   * of the name.
+   */
+  private boolean needsSimilarNames() {
+    int enough = query.similar() || usedTermIndex ? query.limit() : 1;
+    return candidates.countFrom(SearchName.EXACT) < enough;
+  }
+
+  private CompletableFuture<Void> readSimilarNames() {
+    List<SimilarNamesQuery> questions =
+        NameIndexKey.like(name, asker.sharding()).stream()
+            .map(anchor -> new SimilarNamesQuery(anchor, name, types))
+            .toList();
+    return asker
+        .askAll(questions)
+        .thenCompose(
+            answers ->
+                read(
+                    answers.stream()
+                        .flatMap(List::stream)
+                        .filter(match -> match.score() < SearchName.EXACT)
+                        .distinct()
+                        .sorted(NameMatch.BEST_FIRST)
+                        .limit(SimilarNamesQuery.MAX_NAMES)
+                        .map(
+                            match ->
+                                new ListCursor(match.list(), match.score(), NamePostingList.START))
+                        .toList()));
+  }
+
+  /**
+   * Reads from the sources, the best first, for as long as the page has room for their entities.
+   */
+  private CompletableFuture<Void> read(List<ListCursor> sources) {
+    List<ListCursor> open = sources.stream().filter(this::isWorthReading).toList();
+    if (open.isEmpty()) {
+      return completedFuture(null);
+    }
+    List<ListCursor> now = open.subList(0, Math.min(open.size(), LISTS_AT_ONCE));
+    int most = narrowed ? CHECKED_AT_ONCE : query.limit();
+    return asker
+        .askAll(
+            now.stream()
+                .map(source -> new EntitiesByNameQuery(source.list, source.from, terms, most))
+                .toList())
+        .thenCompose(
+            stretches -> {
+              List<ListCursor> rest = take(now, stretches);
+              rest.addAll(open.subList(now.size(), open.size()));
+              return check().thenCompose(done -> read(rest));
+            });
+  }
+
+  private boolean isWorthReading(ListCursor source) {
+    return candidates.countFrom(source.score) < query.limit()
+        && (source.score == SearchName.EXACT || candidates.rejections() < MAX_REJECTIONS);
+  }
+
+  /** Returns the sources that have more. */
+  private List<ListCursor> take(List<ListCursor> sources, List<PostingRange> stretches) {
+    List<ListCursor> rest = new ArrayList<>();
+    for (int i = 0; i < sources.size(); i++) {
+      ListCursor source = sources.get(i);
+      candidates.add(stretches.get(i).namesakes(), source.score);
+      usedTermIndex |= stretches.get(i).indexed();
+      if (stretches.get(i).next() != NamePostingList.END) {
+        rest.add(new ListCursor(source.list, source.score, stretches.get(i).next()));
+      }
+    }
+    return rest;
+  }
+
+  /** Drops candidates that lack the attributes, until the best ones fill a page or none is left. */
+  private CompletableFuture<Void> check() {
+    return !narrowed || candidates.undescribed(query.limit()).isEmpty()
+        ? completedFuture(null)
+        : describe(query.limit() + CHECKED_AT_ONCE).thenCompose(done -> check());
+  }
+
+  private CompletableFuture<Void> describe(int best) {
+    List<Long> entities = candidates.undescribed(best);
+    return asker
+        .askAll(entities.stream().map(entity -> new EntityPreviewQuery(entity, terms)).toList())
+        .thenAccept(
+            found -> {
+              for (int i = 0; i < entities.size(); i++) {
+                candidates.describe(entities.get(i), found.get(i));
+              }
+            });
+  }
+
+  private CompletableFuture<SearchHit> withName(SearchHit hit) {
+    return EntityPageReader.withName(hit.entity(), asker)
+        .thenApply(named -> new SearchHit(named, hit.score()));
+  }
+}

@@ -1,0 +1,162 @@
+package coref.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.inference.entities.StoredEntity;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteWriter;
+import coref.query.index.EntityPreview;
+import coref.query.shard.EntitySummaryQuery;
+import coref.query.shard.ShardClient;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Fetches and unpacks entities' summaries, for one gateway, in bounded memory. A summary grows with
+ * its entity's distinct values. So the long ones are fetched and used one at a time, and the last
+ * few are kept: a giant costs its size once an epoch, and after that a question costs only its own
+ * mention. One of over {@link #MAX_BYTES} is never fetched, and the summary of a sample of the
+ * entity's mentions stands in for it. Thread-safe.
+ */
+public final class EntitySummaryCache {
+  /** Packed. A summary takes several times as much once it is unpacked. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  private static final int LONG_BYTES = 128 << 10;
+  private static final int SAMPLED_MENTIONS = 100;
+  private static final int TIMEOUT_SECONDS = 10;
+
+  /**
+   * An entity and its summary, which is shared: lock it, and leave it as it was.
+   *
+   * @param sampled whether the summary is of only some of the entity's mentions
+   */
+  record CachedSummary(EntityPreview entity, Summary summary, int bytes, boolean sampled) {}
+
+  private record Key(long epoch, long entity) {}
+
+  private final Executor executor;
+  private final int maxBytes;
+  private final Map<Key, CachedSummary> kept =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private CompletableFuture<?> fetching = completedFuture(null);
+
+  /** The executor does all the work that needs the model. */
+  public EntitySummaryCache(Executor executor) {
+    this(executor, MAX_BYTES);
+  }
+
+  EntitySummaryCache(Executor executor, int maxBytes) {
+    this.executor = executor;
+    this.maxBytes = maxBytes;
+  }
+
+  Executor executor() {
+    return executor;
+  }
+
+  /** What {@code use} makes of each entity that is not retired. It must not keep the summary. */
+  <T> CompletableFuture<List<T>> map(
+      List<Long> entities,
+      ShardClient asker,
+      Model model,
+      Function<CachedSummary, Optional<T>> use) {
+    return CompletableFutures.all(
+            entities.stream().map(entity -> map(entity, asker, model, use)).toList())
+        .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+  }
+
+  private <T> CompletableFuture<Optional<T>> map(
+      long entity, ShardClient asker, Model model, Function<CachedSummary, Optional<T>> use) {
+    Key key = new Key(asker.epoch(), entity);
+    CachedSummary sum = kept(key);
+    if (sum != null) {
+      return completedFuture(sum).thenApplyAsync(use, executor);
+    }
+    return asker
+        .ask(new EntitySummaryQuery(entity, Math.min(LONG_BYTES, maxBytes)))
+        .thenComposeAsync(
+            found ->
+                found.isPresent() && found.get().head().length == 0
+                    ? inTurn(() -> keptOrFetched(key, asker, model).thenApplyAsync(use, executor))
+                    : completedFuture(found.map(answer -> unpack(answer, model)).flatMap(use)),
+            executor);
+  }
+
+  private synchronized <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> ours = fetching.thenCompose(before -> work.get());
+    fetching = ours.handle((result, failure) -> null);
+    return ours;
+  }
+
+  private CompletableFuture<CachedSummary> keptOrFetched(Key key, ShardClient asker, Model model) {
+    CachedSummary sum = kept(key);
+    if (sum != null) {
+      return completedFuture(sum);
+    }
+    return asker
+        .ask(new EntitySummaryQuery(key.entity, maxBytes))
+        .orTimeout(TIMEOUT_SECONDS, SECONDS)
+        .thenApply(Optional::orElseThrow)
+        .thenComposeAsync(
+            answer -> {
+              if (answer.head().length == 0) {
+                return sample(key.entity, asker, model);
+              }
+              makeRoom(answer.head().length);
+              return completedFuture(unpack(answer, model));
+            },
+            executor)
+        .thenApply(fetched -> keep(key, fetched));
+  }
+
+  private CompletableFuture<CachedSummary> sample(long entity, ShardClient asker, Model model) {
+    return new EntityPageReader(asker, SAMPLED_MENTIONS, null)
+        .read(entity)
+        .orTimeout(TIMEOUT_SECONDS, SECONDS)
+        .thenApply(Optional::orElseThrow)
+        .thenApplyAsync(
+            page -> {
+              Summary summary = model.empty();
+              page.mentions().items().forEach(mention -> summary.add(model.summarize(mention)));
+              ByteWriter packed = new ByteWriter();
+              summary.writeTo(packed);
+              return new CachedSummary(page.entity(), summary, packed.size(), true);
+            },
+            executor);
+  }
+
+  private synchronized CachedSummary kept(Key key) {
+    return kept.get(key);
+  }
+
+  private synchronized CachedSummary keep(Key key, CachedSummary sum) {
+    makeRoom(sum.bytes);
+    kept.put(key, sum);
+    return sum;
+  }
+
+  /** All that are kept may together be as long as the longest one. */
+  private synchronized void makeRoom(int needed) {
+    long bytes = needed + kept.values().stream().mapToLong(CachedSummary::bytes).sum();
+    for (Iterator<CachedSummary> oldest = kept.values().iterator();
+        oldest.hasNext() && bytes > maxBytes; ) {
+      bytes -= oldest.next().bytes;
+      oldest.remove();
+    }
+  }
+
+  private static CachedSummary unpack(EntitySummaryQuery.Answer answer, Model model) {
+    Summary summary = new StoredEntity(0, answer.head(), model, 0).summary();
+    return new CachedSummary(answer.entity(), summary, answer.head().length, false);
+  }
+}

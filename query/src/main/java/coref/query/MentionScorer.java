@@ -1,0 +1,173 @@
+package coref.query;
+
+import coref.inference.blocking.BlockMembers;
+import coref.inference.schema.EntityIds;
+import coref.inference.subentities.MoveUnit;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.mentions.Mention;
+import coref.query.index.EntityPreview;
+import coref.query.results.ResolvedMention;
+import coref.query.shard.BlockMembersQuery;
+import coref.query.shard.ShardClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Scores a mention against a snapshot's entities, from the summaries and the key index that the
+ * search itself uses. So the figures are exact, and no other mention is read, unless an entity's
+ * summary is too large for {@link EntitySummaryCache}.
+ */
+public final class MentionScorer {
+  private static final int CANDIDATES = 10;
+  private static final int ALTERNATIVES = 5;
+  private static final int MOST_KEYS = 64;
+
+  /**
+   * What a mention gains by being in an entity, and not alone, by the model's terms.
+   *
+   * @param estimated whether it was scored against only a sample of the entity's mentions
+   */
+  public record EntityScore(EntityPreview entity, Map<String, Long> terms, boolean estimated) {
+    public long gain() {
+      return terms.values().stream().mapToLong(term -> term).sum();
+    }
+  }
+
+  /** An entity that a mention did not join, and the id of one of that entity's mentions. */
+  public record Alternative(EntityScore fit, String mention) {}
+
+  /** The nearest alternative comes first. */
+  public record Explanation(EntityScore own, List<Alternative> alternatives) {}
+
+  private final ShardClient asker;
+  private final Model model;
+  private final EntitySummaryCache sums;
+  private final Executor executor;
+
+  MentionScorer(ShardClient asker, Model model, EntitySummaryCache sums) {
+    this.asker = asker;
+    this.model = model;
+    this.sums = sums;
+    this.executor = sums.executor();
+  }
+
+  /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
+  public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
+    long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
+    return CompletableFuture.supplyAsync(
+            () -> model.summarize(resolved.evidence()).tie(ties), executor)
+        .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
+        .thenCompose(fits -> withMentions(fits, resolved.entity()));
+  }
+
+  /**
+   * How a mention that is in no entity would fit these entities and its nearest, the best first.
+   */
+  public CompletableFuture<List<EntityScore>> fits(Mention mention, List<String> entities) {
+    return CompletableFuture.supplyAsync(() -> model.summarize(mention), executor)
+        .thenCompose(lone -> fits(lone, mention.type(), entities, null));
+  }
+
+  /** {@code own} is the entity that holds the mention, or null. */
+  private CompletableFuture<List<EntityScore>> fits(
+      Summary lone, Mention.Type type, List<String> entities, String own) {
+    return nearest(lone)
+        .thenApply(
+            nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
+        .thenApply(ids -> ids.flatMap(some -> some).distinct().map(EntityIds::parse).toList())
+        .thenCompose(
+            ids ->
+                sums.map(
+                    ids,
+                    asker,
+                    model,
+                    sum ->
+                        sum.entity().type() == type
+                            ? Optional.of(fit(lone, sum, sum.entity().id().equals(own)))
+                            : Optional.empty()))
+        .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::withName).toList()))
+        .thenApply(
+            fits ->
+                fits.stream()
+                    .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
+                    .toList());
+  }
+
+  private CompletableFuture<EntityScore> withName(EntityScore fit) {
+    return EntityPageReader.withName(fit.entity(), asker)
+        .thenApply(named -> new EntityScore(named, fit.terms(), fit.estimated()));
+  }
+
+  /** As in the search, every shared key is a vote, and a rare key a strong one. */
+  private CompletableFuture<List<String>> nearest(Summary lone) {
+    long[] keys = MoveUnit.arrival(0, lone).keys();
+    return asker
+        .askAll(Arrays.stream(keys).limit(MOST_KEYS).mapToObj(BlockMembersQuery::new).toList())
+        .thenApply(
+            blocks -> {
+              Map<Long, Double> votes = new LinkedHashMap<>();
+              for (BlockMembers holders : blocks) {
+                for (long entity : holders.listed()) {
+                  votes.merge(entity, 1 / Math.sqrt((double) holders.count()), Double::sum);
+                }
+              }
+              return votes.keySet().stream()
+                  .sorted(Comparator.comparingDouble(entity -> -votes.get(entity)))
+                  .limit(CANDIDATES)
+                  .map(EntityIds::format)
+                  .toList();
+            });
+  }
+
+  /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
+  private static EntityScore fit(
+      Summary lone, EntitySummaryCache.CachedSummary sum, boolean holdsIt) {
+    if (holdsIt && sum.sampled()) {
+      throw new EntityTooLargeException(sum.entity());
+    }
+    Map<String, Long> terms;
+    Map<String, Long> without;
+    Summary entity = sum.summary();
+    // Summaries are not thread-safe, and a question's entities are scored on several threads.
+    synchronized (lone) {
+      synchronized (entity) {
+        if (holdsIt) {
+          entity.remove(lone);
+        }
+        without = entity.terms();
+        entity.add(lone);
+        terms = new LinkedHashMap<>(entity.terms());
+        if (!holdsIt) {
+          entity.remove(lone);
+        }
+      }
+    }
+    terms.replaceAll((name, with) -> with - without.get(name));
+    return new EntityScore(sum.entity(), terms, sum.sampled());
+  }
+
+  private CompletableFuture<Explanation> withMentions(List<EntityScore> fits, String own) {
+    List<EntityScore> others = new ArrayList<>(fits);
+    EntityScore held =
+        fits.stream().filter(fit -> fit.entity().id().equals(own)).findAny().orElseThrow();
+    others.remove(held);
+    return CompletableFutures.all(
+            others.stream().limit(ALTERNATIVES).map(this::withMention).toList())
+        .thenApply(alternatives -> new Explanation(held, alternatives));
+  }
+
+  private CompletableFuture<Alternative> withMention(EntityScore fit) {
+    return new EntityPageReader(asker, 1, null)
+        .read(EntityIds.parse(fit.entity().id()))
+        .thenApply(page -> new Alternative(fit, page.orElseThrow().mentions().items().get(0).id()));
+  }
+}

@@ -1,0 +1,43 @@
+package coref.query;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.query.index.AttributeTerms;
+import java.util.Map;
+
+/**
+ * A search for entities by name.
+ *
+ * @param type the only type wanted, or null
+ * @param attrs for each of these, some mention of the entity has to have that value
+ * @param similar whether to fill the page with similar names although an entity has the very name
+ */
+public record SearchRequest(
+    String name, Mention.Type type, Map<String, String> attrs, int limit, boolean similar) {
+  public static final int MAX_LIMIT = 100;
+
+  private static final int MAX_VALUES = 32;
+
+  /** A search that tries similar names only if it finds nobody of the very name. */
+  public SearchRequest(String name, Mention.Type type, Map<String, String> attrs, int limit) {
+    this(name, type, attrs, limit, /* similar= */ false);
+  }
+
+  /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
+  public SearchRequest {
+    if (name == null || name.isBlank()) {
+      throw new BadInputException("\"name\" is missing; give the name to search for");
+    }
+    SnapshotReader.checkLimit(limit, MAX_LIMIT);
+    attrs.forEach(
+        (key, value) -> {
+          if (value.replace(';', ' ').isBlank()) {
+            throw new BadInputException("an \"attr.\" is empty; give it a value, or leave it out");
+          }
+        });
+    if (!attrs.isEmpty() && AttributeTerms.required(attrs).length > MAX_VALUES) {
+      throw new BadInputException(
+          "too many attributes; narrow by at most " + MAX_VALUES + " values");
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package coref.query.index;
+
+import coref.model.codec.Hashes;
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValues;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
+
+/**
+ * A term stands for one value of one attribute: a hash of the canonical key and the value's words,
+ * or of the date that it gives. Each part of a list such as {@code associates} is a value.
+ *
+ * <p>Keys and dates are read as the model reads them, so a directory has to be rebuilt when the
+ * model's format changes.
+ */
+public final class AttributeTerms {
+  /** A term has so many. */
+  static final int BYTES = 5;
+
+  /** A longer value has to match as it is written: transliteration is slow on long texts. */
+  private static final int LONGEST_FOLDED = 500;
+
+  private static final int YEAR_DIGITS = 4;
+
+  private AttributeTerms() {}
+
+  /** What a mention is indexed under. A date is found by its month and its year too. */
+  static long[] indexed(Map<String, String> attrs) {
+    return of(attrs, true);
+  }
+
+  /** What an entity has to have in order to match a query. */
+  public static long[] required(Map<String, String> attrs) {
+    return of(attrs, false);
+  }
+
+  private static long[] of(Map<String, String> attrs, boolean withPartialDates) {
+    LongList terms = new LongArrayList();
+    attrs.forEach(
+        (sent, value) -> {
+          String key = AttributeKeys.canonical(sent);
+          for (String part : value.split(";", 0)) {
+            String date = AttributeValues.date(key, part);
+            if (date != null) {
+              terms.add(hash(key, date));
+              for (int end = YEAR_DIGITS; withPartialDates && end < date.length(); end += 2) {
+                terms.add(hash(key, date.substring(0, end)));
+              }
+            } else if (!part.isBlank()) {
+              terms.add(hash(key, folded(part)));
+            }
+          }
+        });
+    return terms.toLongArray();
+  }
+
+  /** The term of one value under a canonical key. */
+  static long of(String key, String value) {
+    String date = AttributeValues.date(key, value);
+    return hash(key, date == null ? folded(value) : date);
+  }
+
+  static long ofSpelling(NameSpelling spelling) {
+    return shorten(Hashes.of(TypeBit.of(spelling.type()), Hashes.of(spelling.text())));
+  }
+
+  /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
+  private static String folded(String value) {
+    String letters = value.length() > LONGEST_FOLDED ? "" : SearchTokenizer.joined(value);
+    return letters.isEmpty() ? value.strip() : letters;
+  }
+
+  private static long hash(String key, String value) {
+    return shorten(Hashes.of(Hashes.of(key), Hashes.of(value)));
+  }
+
+  private static long shorten(long hash) {
+    return hash >>> (Long.SIZE - BYTES * Byte.SIZE);
+  }
+}

@@ -1,0 +1,140 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteWriter;
+import coref.query.index.EntityChange.Kind;
+import coref.store.snapshot.TableFamily;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Writes down the entities that an epoch created, merged and split, at their home shard. It rides
+ * on the directory's stages, and takes about seven bytes an entity, so it is kept for good.
+ *
+ * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
+ * epoch, the kind and the row's number.
+ */
+public final class ChangeHistory {
+  public static final Table TABLE =
+      new Table(TableFamily.HISTORY_TABLE, "history", Table.Kind.PACKED);
+
+  public static final int ROW_BITS = 16;
+  public static final int ROW_CHANGES = 512;
+
+  /** An entity whose mentions went to more entities than this takes several changes in a row. */
+  public static final int MAX_SHARES = 1000;
+
+  /** A row ends with the change that reaches this. */
+  private static final int ROW_BYTES = 16 << 10;
+
+  private static final int FLOWS = 40;
+
+  private final Shard shard;
+  private final MentionFlows flows = new MentionFlows();
+  private final long epoch;
+  private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
+
+  /** Writes every row again, as it is. */
+  record RewriteHistoryStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      Map<Long, byte[]> rows = new LinkedHashMap<>();
+      shard.scan(TABLE, (key, row) -> rows.put(key, row) == null);
+      rows.forEach((key, row) -> shard.put(TABLE, key, row));
+    }
+  }
+
+  /** How many mentions went from which entity to which. */
+  static final class MentionFlows {
+    private final Long2ObjectMap<Long2LongMap> bySource = new Long2ObjectOpenHashMap<>();
+
+    void add(long from, long to) {
+      add(from, to, 1);
+    }
+
+    private void add(long from, long to, long mentions) {
+      if (from != to) {
+        bySource
+            .computeIfAbsent(from, (long absent) -> new Long2LongRBTreeMap())
+            .mergeLong(to, mentions, Long::sum);
+      }
+    }
+
+    /** Tells the homes of the entities that they left. */
+    void send(Exchange mail) {
+      bySource.forEach(
+          (from, targets) ->
+              targets.forEach((to, mentions) -> mail.post(FLOWS, from).key(to).varint(mentions)));
+    }
+
+    private List<EntityChange.Destination> from(long entity) {
+      return bySource.get(entity).long2LongEntrySet().stream()
+          .map(flow -> new EntityChange.Destination(flow.getLongKey(), flow.getLongValue()))
+          .sorted(Comparator.comparingLong(share -> -share.mentions()))
+          .toList();
+    }
+  }
+
+  ChangeHistory(Shard shard, Exchange mail, long epoch) {
+    this.shard = shard;
+    this.epoch = epoch;
+    mail.each(FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
+  }
+
+  public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
+    return sharding.firstKey(shard) + ((epoch << 2 | kind.code()) << ROW_BITS) + row;
+  }
+
+  /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
+  void note(long entity, long before, long now) {
+    if (before == 0) {
+      add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
+    } else if (flows.bySource.containsKey(entity)) {
+      List<EntityChange.Destination> into = flows.from(entity);
+      for (int from = 0; from < into.size(); from += MAX_SHARES) {
+        List<EntityChange.Destination> some =
+            into.subList(from, Math.min(into.size(), from + MAX_SHARES));
+        long left = some.stream().mapToLong(EntityChange.Destination::mentions).sum();
+        add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, some));
+      }
+      if (now == 0) {
+        // The round that retired it named a successor, but later ones may have moved its mentions.
+        ShardLookup.redirect(entity, into.get(0).entity(), shard);
+      }
+    }
+  }
+
+  private void add(EntityChange change) {
+    changes.computeIfAbsent(change.kind(), kind -> new ArrayList<>()).add(change);
+  }
+
+  void save() {
+    changes.forEach(this::save);
+  }
+
+  private void save(Kind kind, List<EntityChange> all) {
+    long key = keyOf(shard.sharding(), shard.index(), epoch, kind, 0);
+    for (Iterator<EntityChange> left = all.iterator(); left.hasNext(); ) {
+      ByteWriter row = new ByteWriter();
+      for (int i = 0; i < ROW_CHANGES && row.size() < ROW_BYTES && left.hasNext(); i++) {
+        left.next().writeTo(row);
+      }
+      shard.put(TABLE, key++, row.toBytes());
+    }
+  }
+}

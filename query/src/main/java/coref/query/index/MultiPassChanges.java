@@ -1,0 +1,93 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+
+/**
+ * What the last snapshot said of all that an epoch of several passes has touched. Nobody sees the
+ * state between two passes, so the {@link ChangeHistory} is written from this, after the last.
+ */
+final class MultiPassChanges {
+  /** Handle to one more than the id of the mention's entity then, or 0 if it is new. */
+  private static final Table ENTITIES = new Table(42, "origins", Table.Kind.PACKED);
+
+  /** Entity id to its size then. */
+  private static final Table SIZES = new Table(43, "old sizes", Table.Kind.PACKED);
+
+  private MultiPassChanges() {}
+
+  static void noteSize(Shard shard, long entity, long size) {
+    putIfAbsent(shard, SIZES, entity, size);
+  }
+
+  private static void putIfAbsent(Shard shard, Table table, long key, long number) {
+    if (shard.get(table, key) == null) {
+      shard.put(table, key, new ByteWriter().varint(number).toBytes());
+    }
+  }
+
+  /** Notes where the mentions were that this pass has changed. */
+  record RecordOriginsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      shard.scan(
+          InferenceTables.CHANGES,
+          (handle, row) -> {
+            MentionChange change = MentionChange.fromRow(row);
+            long entity = change.before() == null ? EntityIds.NONE : change.before().entity();
+            putIfAbsent(shard, ENTITIES, handle, entity + 1);
+            return true;
+          });
+    }
+  }
+
+  /** Tells each entity of the last snapshot where its mentions are now. */
+  record SendMentionFlowsStage(ResolutionState resolution) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ShardLookup lookup = new ShardLookup(shard, resolution);
+      ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
+      shard.scan(
+          ENTITIES,
+          (handle, row) -> {
+            long origin = new ByteReader(row).varint() - 1;
+            if (origin != EntityIds.NONE) {
+              flows.add(origin, lookup.assignment(handle).entity());
+            }
+            return true;
+          });
+      shard.clear(ENTITIES);
+      flows.send(mail);
+    }
+  }
+
+  /** Writes what all the passes came to. */
+  record WriteHistoryStage(long epoch) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      ChangeHistory history = new ChangeHistory(shard, mail, epoch);
+      shard.scan(
+          SIZES,
+          (entity, row) -> {
+            long before = new ByteReader(row).varint();
+            long now = new EntityProfile(shard, entity).size();
+            if (before > 0 || now > 0) {
+              history.note(entity, before, now);
+            }
+            return true;
+          });
+      shard.clear(SIZES);
+      history.save();
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Sharding;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A word under which names are filed in the {@link FuzzyNameIndex}. It chooses the shard, so a
+ * search for similar names asks one shard for each of its words. One of them has no typo.
+ *
+ * <p>Under an anchor a name's <i>place</i> is the first four letters of a partner, which is another
+ * of its words. A name of one word is also anchored at each of its ends, of which a typo harms only
+ * one, and its partners are its initials.
+ *
+ * <p>A key is, from the top: 25 bits of the anchor; 20 for the place; and 18 bits of the name, with
+ * its type. Of two names with the same key, one replaces the other.
+ *
+ * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
+ * large cluster can hold. There an anchor has several parts, and a search asks them all.
+ *
+ * @param text a word, or an end of one with "…" for the remainder
+ * @param part chosen by the whole name
+ */
+public record NameIndexKey(String text, int part) {
+  static final int SHARDS_A_PART = 512;
+
+  private static final int LETTER_BITS = 5;
+  private static final int LETTERS = 4;
+  private static final int END_LETTERS = 3;
+  private static final int NAME_BITS = 18;
+  private static final int LAST_LETTER = (1 << LETTER_BITS) - 1;
+  private static final int LAST_PLACE = (1 << (LETTERS * LETTER_BITS)) - 1;
+  private static final long NAME = (1L << NAME_BITS) - 1;
+  private static final long PLACES = (long) LAST_PLACE << NAME_BITS;
+  private static final int FILED_WORDS = 8;
+  private static final int SOUGHT_WORDS = 5;
+
+  /**
+   * The places from {@code first} to {@code last}.
+   *
+   * @param like the names sought have a word like one of these, unless there is none
+   */
+  record PrefixRange(int first, int last, List<String> like) {
+    static PrefixRange everywhere(List<String> like) {
+      return new PrefixRange(0, LAST_PLACE, like);
+    }
+
+    boolean accepts(String rest) {
+      for (String word : like) {
+        if (SearchTokenizer.hasWordLike(rest, word)) {
+          return true;
+        }
+      }
+      return like.isEmpty();
+    }
+  }
+
+  /** Where a name is filed, whatever the order of its words. */
+  static List<NameIndexKey> of(SearchName name, Sharding sharding) {
+    List<String> words = longest(name, FILED_WORDS);
+    int part = partOf(name, sharding);
+    List<NameIndexKey> anchors = new ArrayList<>(words.size());
+    words.forEach(word -> add(word, part, anchors));
+    if (words.size() == 1) {
+      addEnds(words.get(0), words.get(0).length(), part, anchors);
+    }
+    return anchors;
+  }
+
+  /** Where to look for a name and those like it. */
+  public static List<NameIndexKey> like(SearchName name, Sharding sharding) {
+    List<String> words = longest(name, SOUGHT_WORDS);
+    List<NameIndexKey> anchors = new ArrayList<>();
+    for (int part = 0; part < parts(sharding); part++) {
+      for (String word : words) {
+        add(word, part, anchors);
+      }
+      if (words.size() == 1) {
+        addEnds(words.get(0), words.get(0).length() - 1, part, anchors);
+        addEnds(words.get(0), words.get(0).length() + 1, part, anchors);
+      }
+    }
+    return anchors;
+  }
+
+  static int partOf(SearchName name, Sharding sharding) {
+    return (int) ((name.key(Mention.Type.PERSON) >>> Integer.SIZE) % parts(sharding));
+  }
+
+  private static int parts(Sharding sharding) {
+    return (sharding.shards() - 1) / SHARDS_A_PART + 1;
+  }
+
+  /** As long as suits a word of {@code length} letters. */
+  private static void addEnds(String word, int length, int part, List<NameIndexKey> anchors) {
+    int end = Math.min(word.length(), headOf(length));
+    add(word.substring(0, end) + "…", part, anchors);
+    add("…" + word.substring(word.length() - end), part, anchors);
+  }
+
+  private static void add(String text, int part, List<NameIndexKey> anchors) {
+    NameIndexKey anchor = new NameIndexKey(text, part);
+    if (!anchors.contains(anchor)) {
+      anchors.add(anchor);
+    }
+  }
+
+  private static int headOf(int length) {
+    return Math.max(1, Math.min(END_LETTERS, (length - 1) / 2));
+  }
+
+  private static List<String> longest(SearchName name, int most) {
+    List<String> words = name.majorWords();
+    return words.size() <= most ? words : words.subList(0, most);
+  }
+
+  private boolean isWord() {
+    return text.indexOf('…') < 0;
+  }
+
+  /** The key of a name in a place, by its {@link SearchName#key}. */
+  public long key(int place, long name) {
+    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME))
+        | (long) place << NAME_BITS
+        | (name & NAME);
+  }
+
+  /** The places of a name that is spelt in this order. */
+  int[] places(SearchName name) {
+    if (name.majorWords().size() == 1) {
+      return new int[] {byHead(name.initial())};
+    }
+    String first = name.outerWord(true);
+    String last = name.outerWord(false);
+    if (text.equals(first) || text.equals(last)) {
+      String partner = text.equals(first) ? last : first;
+      return new int[] {byHead(partner)};
+    }
+    // The word that people leave out may be the first or the last.
+    return new int[] {byHead(first), byHead(last)};
+  }
+
+  /** The words of a query that are sought under this anchor. */
+  List<String> partners(SearchName name) {
+    List<String> words = new ArrayList<>(longest(name, SOUGHT_WORDS));
+    words.remove(text);
+    return isWord() ? words : List.of();
+  }
+
+  /** Where the names that are like this one lie, unless a partner begins with a typo. */
+  Set<PrefixRange> rangesLike(SearchName name) {
+    Set<PrefixRange> ranges = new LinkedHashSet<>();
+    List<String> partners = partners(name);
+    for (String partner : partners) {
+      ranges.add(range(byHead(partner), LETTERS - 1, List.of(partner)));
+      ranges.add(range(byHead(partner.substring(0, 1)), LETTERS, List.of()));
+      if (SearchName.isMistypedMinor(partner)) {
+        ranges.add(range(byHead(""), LETTERS, List.of()));
+      }
+    }
+    if (!isWord()) {
+      ranges.add(range(byHead(name.initial()), LETTERS, longest(name, 1)));
+    } else if (partners.isEmpty()) {
+      ranges.add(range(byHead(name.initial()), name.initial().length(), List.of()));
+      ranges.add(range(byHead(""), LETTERS, List.of()));
+    }
+    return ranges;
+  }
+
+  /**
+   * The places of the words that differ from this one by a typo in their first three letters: about
+   * 160. Trying them all is slower than a second entry by a word's last letters would be, but
+   * searches are few, and every new mention would pay for that entry.
+   */
+  static List<PrefixRange> rangesOfTypos(String word) {
+    Set<Integer> places = new TreeSet<>();
+    for (int at = 0; at < LETTERS - 1 && at <= word.length(); at++) {
+      String before = word.substring(0, at);
+      String rest = word.substring(at, Math.min(word.length(), LETTERS + 1));
+      String after = rest.isEmpty() ? "" : rest.substring(1);
+      places.add(byHead(before + after));
+      if (!after.isEmpty()) {
+        places.add(byHead(before + after.charAt(0) + rest.charAt(0) + after.substring(1)));
+      }
+      // Digits have the codes of letters.
+      for (char letter = 'a'; letter <= 'z'; letter++) {
+        places.add(byHead(before + letter + rest));
+        places.add(byHead(before + letter + after));
+      }
+    }
+    return places.stream().map(place -> range(place, LETTERS, List.of(word))).toList();
+  }
+
+  /** The places that agree with this one in so many letters. */
+  private static PrefixRange range(int place, int letters, List<String> like) {
+    int free = (1 << ((LETTERS - letters) * LETTER_BITS)) - 1;
+    return new PrefixRange(place & ~free, place | free, like);
+  }
+
+  /** Past the end of a word, a letter is 0. */
+  private static int byHead(String word) {
+    int place = 0;
+    for (int i = 0; i < LETTERS; i++) {
+      place = place << LETTER_BITS | (i < word.length() ? word.charAt(i) % LAST_LETTER + 1 : 0);
+    }
+    return place;
+  }
+
+  /** What entries keep of a name: its words but this one, sorted. */
+  String rest(SearchName name) {
+    List<String> rest = new ArrayList<>(name.sorted());
+    rest.remove(text);
+    return rest.size() == 1 ? rest.get(0) : String.join(" ", rest);
+  }
+
+  /** The name of which an entry keeps the rest. */
+  SearchName name(String rest) {
+    List<String> words = new ArrayList<>(4);
+    for (int from = 0, to; from < rest.length(); from = to + 1) {
+      to = rest.indexOf(' ', from);
+      to = to < 0 ? rest.length() : to;
+      words.add(rest.substring(from, to));
+    }
+    if (isWord() || words.isEmpty()) {
+      words.add(text);
+    }
+    return new SearchName(words);
+  }
+
+  /** False for an entry of another anchor with the same bits. */
+  static boolean isKeyOf(long key, long nameKey) {
+    return ((key ^ nameKey) & NAME) == 0;
+  }
+}

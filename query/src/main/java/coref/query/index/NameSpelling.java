@@ -1,0 +1,26 @@
+package coref.query.index;
+
+import coref.model.mentions.Mention;
+
+/** A name as it was written. A revision may change the type of an entity's only mention. */
+public record NameSpelling(Mention.Type type, String text) {
+  /** A longer name is shown and found by its beginning. */
+  static final int MAX_LENGTH = 300;
+
+  static NameSpelling of(Mention mention) {
+    return new NameSpelling(mention.type(), shorten(mention.name()));
+  }
+
+  public static String shorten(String name) {
+    if (name.length() <= MAX_LENGTH) {
+      return name;
+    }
+    boolean insidePair = Character.isLowSurrogate(name.charAt(MAX_LENGTH));
+    return name.substring(0, insidePair ? MAX_LENGTH - 1 : MAX_LENGTH);
+  }
+
+  /** The term under which an entity counts its mentions with this spelling. */
+  long term() {
+    return AttributeTerms.ofSpelling(this);
+  }
+}

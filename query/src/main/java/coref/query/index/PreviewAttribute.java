@@ -1,0 +1,119 @@
+package coref.query.index;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.features.AttributeKeys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+
+/** An attribute that a search result shows, to tell an entity from its namesakes. */
+record PreviewAttribute(int rank, String key, String value) {
+  /** How many an entity shows. */
+  static final int SHOWN = 3;
+
+  private static final int MAX_LENGTH = 120;
+
+  /** The keys that tell people most, in that order. Rows hold positions in this list. */
+  private static final List<String> TELLING =
+      List.of(
+          "birth_date",
+          "city",
+          "org",
+          "occupation",
+          "birth_place",
+          "country",
+          "region",
+          "postcode",
+          "identifier",
+          "address");
+
+  private static final Map<String, Integer> RANKS =
+      TELLING.stream().collect(Collectors.toMap(key -> key, TELLING::indexOf));
+
+  static final Comparator<PreviewAttribute> ORDER =
+      (a, b) -> a.rank == b.rank ? a.key.compareTo(b.key) : a.rank - b.rank;
+
+  PreviewAttribute(String key, String value) {
+    this(RANKS.getOrDefault(key, TELLING.size()), key, value);
+  }
+
+  /** The most telling of a mention's attributes, under their canonical keys. */
+  static List<PreviewAttribute> of(Map<String, String> attrs) {
+    List<PreviewAttribute> best = new ArrayList<>(SHOWN + 1);
+    attrs.forEach(
+        (key, value) -> {
+          if (isBrief(key, value)) {
+            new PreviewAttribute(AttributeKeys.canonical(key), value).insertInto(best);
+          }
+        });
+    return best;
+  }
+
+  /** Keeps the list in order and short, with the first value of each key. */
+  private void insertInto(List<PreviewAttribute> best) {
+    int at = Collections.binarySearch(best, this, ORDER);
+    if (at < 0) {
+      best.add(-at - 1, this);
+    }
+    if (best.size() > SHOWN) {
+      best.remove(SHOWN);
+    }
+  }
+
+  /** Lists are not, nor is what is too long to take in at a glance. */
+  private static boolean isBrief(String key, String value) {
+    return key.length() + value.length() <= MAX_LENGTH
+        && !value.isBlank()
+        && value.indexOf(';') < 0;
+  }
+
+  /** Joins the candidates if there is room, or in place of a rarer value of the same attribute. */
+  void compete(List<PreviewAttribute> candidates, LongUnaryOperator countOfTerm) {
+    for (int i = 0; i < candidates.size(); i++) {
+      PreviewAttribute rival = candidates.get(i);
+      if (rival.key.equals(key)) {
+        if (!rival.equals(this)
+            && countOfTerm.applyAsLong(term()) > countOfTerm.applyAsLong(rival.term())) {
+          candidates.set(i, this);
+        }
+        return;
+      }
+    }
+    candidates.add(this);
+    if (candidates.size() > 2 * SHOWN) {
+      candidates.remove(Collections.max(candidates, ORDER));
+    }
+  }
+
+  long term() {
+    return AttributeTerms.of(key, value);
+  }
+
+  static void write(List<PreviewAttribute> highlights, ByteWriter out) {
+    out.varint(highlights.size());
+    for (PreviewAttribute highlight : highlights) {
+      int rank = highlight.rank();
+      out.varint(rank);
+      if (rank == TELLING.size()) {
+        out.string(highlight.key);
+      }
+      out.string(highlight.value);
+    }
+  }
+
+  static List<PreviewAttribute> read(ByteReader in) {
+    List<PreviewAttribute> highlights = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      int rank = in.count();
+      highlights.add(
+          new PreviewAttribute(
+              rank, rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
+    }
+    return highlights;
+  }
+}

@@ -1,0 +1,97 @@
+package coref.query.index;
+
+import coref.inference.dataflow.MemoryBudget;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What mentions with one spelling add to an entity by joining it, less what others take away by
+ * leaving.
+ *
+ * @param counts one for each term, or null if each is {@code mentions}
+ */
+record ProfileDelta(
+    NameSpelling spelling,
+    int mentions,
+    long[] terms,
+    int[] counts,
+    List<PreviewAttribute> highlights) {
+  static ProfileDelta joining(Mention mention) {
+    return new ProfileDelta(
+        NameSpelling.of(mention),
+        1,
+        AttributeTerms.indexed(mention.attrs()),
+        null,
+        PreviewAttribute.of(mention.attrs()));
+  }
+
+  static ProfileDelta leaving(Mention mention) {
+    return new ProfileDelta(
+        NameSpelling.of(mention), -1, AttributeTerms.indexed(mention.attrs()), null, List.of());
+  }
+
+  int count(int index) {
+    return counts == null ? mentions : counts[index];
+  }
+
+  void writeTo(ByteWriter out) {
+    out.signed((long) mentions << 2 | (counts == null ? 0 : 2) | TypeBit.of(spelling.type()));
+    out.string(spelling.text()).varint(terms.length);
+    for (long term : terms) {
+      out.fixed(term, AttributeTerms.BYTES);
+    }
+    for (int i = 0; counts != null && i < counts.length; i++) {
+      out.signed(counts[i]);
+    }
+    PreviewAttribute.write(highlights, out);
+  }
+
+  static ProfileDelta readFrom(ByteReader in) {
+    long header = in.signed();
+    NameSpelling spelling = new NameSpelling(TypeBit.in(header), in.string());
+    long[] terms = new long[in.items()];
+    in.fixeds(terms, AttributeTerms.BYTES);
+    int[] counts = (header & 2) == 0 ? null : new int[terms.length];
+    for (int i = 0; counts != null && i < counts.length; i++) {
+      counts[i] = (int) in.signed();
+    }
+    return new ProfileDelta(
+        spelling, (int) (header >> 2), terms, counts, PreviewAttribute.read(in));
+  }
+
+  /** Adds up contributions, in memory that follows their distinct values and not their number. */
+  static final class Accumulator {
+    private static final int HEAP_BYTES = 768;
+    private static final int HEAP_BYTES_PER_TERM = 40;
+
+    private final MemoryBudget budget;
+    private final Long2IntMap counts = new Long2IntLinkedOpenHashMap();
+    private final List<PreviewAttribute> highlights = new ArrayList<>();
+    private int mentions;
+
+    Accumulator(MemoryBudget budget) {
+      this.budget = budget;
+      budget.reserve(HEAP_BYTES);
+    }
+
+    void add(ProfileDelta more) {
+      int before = counts.size();
+      mentions += more.mentions;
+      for (int i = 0; i < more.terms.length; i++) {
+        counts.mergeInt(more.terms[i], more.count(i), Integer::sum);
+      }
+      more.highlights.forEach(highlight -> highlight.compete(highlights, counts::get));
+      budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() - before));
+    }
+
+    ProfileDelta total(NameSpelling spelling) {
+      long[] terms = counts.keySet().toLongArray();
+      return new ProfileDelta(spelling, mentions, terms, counts.values().toIntArray(), highlights);
+    }
+  }
+}

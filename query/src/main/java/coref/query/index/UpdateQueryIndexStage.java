@@ -1,0 +1,41 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+
+/**
+ * The directory's second stage: applies what {@link EmitIndexDeltasStage} sent. It sends nothing.
+ */
+record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    updateProfiles(shard, mail);
+    TermIndex.EntryWriter terms = new TermIndex.EntryWriter(mail.budget());
+    mail.byKey(
+        EmitIndexDeltasStage.POSTINGS,
+        NamePostingDelta::readFrom,
+        (key, postings) -> new NamePostingList(shard, key).update(shard, postings, terms));
+    terms.save(shard);
+    FuzzyNameIndex.receive(shard, mail);
+  }
+
+  private void updateProfiles(Shard shard, Exchange mail) {
+    ChangeHistory history = new ChangeHistory(shard, mail, epoch);
+    mail.byKey(
+        EmitIndexDeltasStage.CONTRIBUTIONS,
+        ProfileDelta::readFrom,
+        (entity, contributions) -> {
+          EntityProfile profile = new EntityProfile(shard, entity);
+          long oldSize = profile.size();
+          profile.update(shard, contributions);
+          if (pass == PassPosition.ONLY) {
+            history.note(entity, oldSize, profile.size());
+          } else if (pass != PassPosition.REBUILD) {
+            MultiPassChanges.noteSize(shard, entity, oldSize);
+          }
+        });
+    history.save();
+  }
+}

@@ -1,0 +1,34 @@
+package coref.query.shard;
+
+import coref.inference.blocking.BlockMembers;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+
+/** The entities that the search's key index lists under a key. */
+public record BlockMembersQuery(long key) implements ShardQuery<BlockMembers> {
+  @Override
+  public Kind kind() {
+    return Kind.HOLDERS_OF;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(key);
+  }
+
+  static BlockMembersQuery readFrom(ByteReader in) {
+    return new BlockMembersQuery(in.fixed64());
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    BlockMembers holders = BlockMembers.of(key, shard);
+    out.varint(holders.count()).longs(holders.listed());
+  }
+
+  @Override
+  public BlockMembers readAnswer(ByteReader in) {
+    return new BlockMembers(in.varint(), in.longs());
+  }
+}

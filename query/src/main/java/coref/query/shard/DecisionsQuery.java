@@ -1,0 +1,115 @@
+package coref.query.shard;
+
+import coref.inference.dataflow.Table;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionState.Status;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.query.results.HandleRange;
+import coref.query.results.ResultPage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Up to {@code limit} of the verdicts that are wanted, among the next few thousand from a key. */
+public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
+    implements ShardQuery<DecisionsQuery.Answer> {
+  private static final int MOST_READ = 2048;
+
+  /** {@code next} is the key at which to go on, or {@link EntityIds#NONE}. */
+  public record Answer(List<DecisionState> verdicts, long next) {}
+
+  /**
+   * Which verdicts.
+   *
+   * @param mentions each has to be one of the decision's
+   * @param status or null for any
+   * @param slice one of the decision's mentions has to be in it
+   */
+  public record DecisionFilter(List<String> mentions, Status status, HandleRange slice) {
+    boolean includes(DecisionState verdict) {
+      List<String> both = verdict.decision().mentions();
+      return verdict.wasMade()
+          && (status == null || status == verdict.status())
+          && both.containsAll(mentions)
+          && both.stream().map(ShardLookup::keyOf).anyMatch(slice::contains);
+    }
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.VERDICTS_FROM;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(key).varint(limit).varint(wanted.mentions.size());
+    wanted.mentions.forEach(out::string);
+    out.string(wanted.status == null ? "" : wanted.status.name());
+    out.fixed64(wanted.slice.first()).fixed64(wanted.slice.last());
+  }
+
+  static DecisionsQuery readFrom(ByteReader in) {
+    long key = in.fixed64();
+    int limit = in.count();
+    List<String> mentions = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      mentions.add(in.string());
+    }
+    String name = in.string();
+    Status status = name.isEmpty() ? null : Status.valueOf(name);
+    HandleRange slice = new HandleRange(in.fixed64(), in.fixed64());
+    return new DecisionsQuery(key, new DecisionFilter(mentions, status, slice), limit);
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    DecisionStore docket = new DecisionStore(shard.rows());
+    long[] keys = candidates(docket);
+    int end = out.size() + ResultPage.BYTES;
+    int read = 0;
+    for (int listed = 0;
+        read < Math.min(keys.length, MOST_READ) && listed < limit && out.size() < end; ) {
+      DecisionState verdict = docket.verdict(keys[read++]);
+      if (wanted.includes(verdict)) {
+        out.varint(1).bytes(verdict.toRow());
+        listed++;
+      }
+    }
+    out.varint(0).fixed64(read < keys.length ? keys[read] : EntityIds.NONE);
+  }
+
+  /** The keys to look at, from the narrowest list that there is. */
+  private long[] candidates(DecisionStore docket) {
+    if (!wanted.mentions.isEmpty()) {
+      long[] last = docket.keysOn(wanted.mentions.get(wanted.mentions.size() - 1));
+      return Arrays.stream(docket.keysOn(wanted.mentions.get(0)))
+          .filter(found -> found >= key && Arrays.binarySearch(last, found) >= 0)
+          .toArray();
+    }
+    LongArrayList keys = new LongArrayList();
+    Table table =
+        wanted.status == Status.CONTRADICTED ? DecisionStore.CONTRADICTED : DecisionStore.VERDICTS;
+    docket
+        .rows()
+        .scan(
+            table,
+            key,
+            DecisionStore.END,
+            (found, row) -> keys.add(found) && keys.size() <= MOST_READ);
+    return keys.toLongArray();
+  }
+
+  @Override
+  public Answer readAnswer(ByteReader in) {
+    List<DecisionState> verdicts = new ArrayList<>();
+    while (in.count() == 1) {
+      verdicts.add(DecisionState.fromRow(in.bytes()));
+    }
+    return new Answer(verdicts, in.fixed64());
+  }
+}

@@ -1,0 +1,41 @@
+package coref.query.shard;
+
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.query.index.EntityPreview;
+import coref.query.index.EntityProfile;
+import java.util.Optional;
+
+/** An entity as a list of results shows it, if it has all of the terms. */
+public record EntityPreviewQuery(long key, long[] terms)
+    implements ShardQuery<Optional<EntityPreview>> {
+  @Override
+  public Kind kind() {
+    return Kind.DESCRIPTION_OF;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.key(key).longs(terms);
+  }
+
+  static EntityPreviewQuery readFrom(ByteReader in) {
+    return new EntityPreviewQuery(in.key(), in.longs());
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    EntityProfile profile = new EntityProfile(shard.rows(), key);
+    if (profile.hasAll(terms)) {
+      profile.describe().writeTo(out.varint(1));
+    } else {
+      out.varint(0);
+    }
+  }
+
+  @Override
+  public Optional<EntityPreview> readAnswer(ByteReader in) {
+    return in.count() == 0 ? Optional.empty() : Optional.of(EntityPreview.readFrom(in));
+  }
+}

@@ -1,0 +1,105 @@
+package coref.query.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.MentionJson;
+import coref.query.results.HandleRange;
+import coref.query.results.LineChunk;
+import coref.store.export.ExportFile;
+import java.io.ByteArrayOutputStream;
+
+/** The start of a slice, on one shard, as the lines of one kind of an export's files. */
+public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file)
+    implements ShardQuery<LineChunk> {
+  /** A chunk ends with the line that reaches this: a few milliseconds, which queries can wait. */
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  @Override
+  public Kind kind() {
+    return Kind.LINES_OF;
+  }
+
+  @Override
+  public long key() {
+    return slice.first();
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(file.label());
+  }
+
+  static ExportLinesQuery readFrom(ByteReader in) {
+    return new ExportLinesQuery(
+        new HandleRange(in.fixed64(), in.fixed64()),
+        in.fixed64(),
+        ExportFile.withLabel(in.string()));
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    long[] covered = {Math.min(slice.last(), shardEnd)};
+    shard
+        .rows()
+        .scan(
+            table(),
+            slice.first(),
+            covered[0],
+            (handle, row) -> {
+              lines.writeBytes(line(shard, handle, row));
+              lines.write('\n');
+              if (lines.size() >= CHUNK_BYTES) {
+                covered[0] = handle;
+              }
+              return lines.size() < CHUNK_BYTES;
+            });
+    out.bytes(lines.toByteArray()).fixed64(covered[0]);
+  }
+
+  private Table table() {
+    return switch (file) {
+      case MENTIONS, ASSIGNMENTS -> InferenceTables.MENTIONS;
+      case REDIRECTS -> InferenceTables.REDIRECTS;
+      case CONFLICTS -> InferenceTables.CONFLICTS;
+      case SUPERSEDED -> InferenceTables.SUPERSEDED;
+      case QUARANTINE -> InferenceTables.QUARANTINE;
+      case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
+    };
+  }
+
+  private byte[] line(ShardLookup shard, long key, byte[] row) {
+    return switch (file) {
+      case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
+      case REDIRECTS -> columns(EntityIds.format(key), shard.successor(key));
+      case QUARANTINE ->
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("id", ShardLookup.idOf(shard.rows().get(InferenceTables.MENTIONS, key)))
+              .put("error", QuarantineEntry.fromRow(row).error())
+              .toString()
+              .getBytes(UTF_8);
+      default -> MentionJson.toBytes(ShardLookup.mentionOf(row));
+    };
+  }
+
+  private static byte[] columns(String id, long entity) {
+    return (id + '\t' + EntityIds.format(entity)).getBytes(UTF_8);
+  }
+
+  @Override
+  public LineChunk readAnswer(ByteReader in) {
+    byte[] lines = in.bytes();
+    long covered = in.fixed64();
+    return new LineChunk(
+        lines, covered == slice.last() ? null : new HandleRange(covered + 1, slice.last()));
+  }
+}

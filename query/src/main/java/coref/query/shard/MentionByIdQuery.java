@@ -1,0 +1,59 @@
+package coref.query.shard;
+
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import coref.query.results.ResolvedMention;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Optional;
+
+/** A mention and its entity. */
+public record MentionByIdQuery(String id) implements ShardQuery<Optional<ResolvedMention>> {
+  @Override
+  public Kind kind() {
+    return Kind.MENTION_BY_ID;
+  }
+
+  @Override
+  public long key() {
+    return ShardLookup.keyOf(id);
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.string(id);
+  }
+
+  static MentionByIdQuery readFrom(ByteReader in) {
+    return new MentionByIdQuery(in.string());
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    long handle = shard.handleOf(id);
+    Assignment assignment = shard.assignment(handle);
+    out.fixed64(assignment == null ? EntityIds.NONE : assignment.entity());
+    if (assignment != null) {
+      out.bytes(shard.rows().get(InferenceTables.MENTIONS, handle));
+      out.longs(MentionConstraints.now(shard.rows(), handle))
+          .varint(shard.isQuarantined(handle) ? 1 : 0);
+    }
+  }
+
+  @Override
+  public Optional<ResolvedMention> readAnswer(ByteReader in) {
+    long entity = in.fixed64();
+    if (entity == EntityIds.NONE) {
+      return Optional.empty();
+    }
+    Mention mention = ShardLookup.mentionOf(in.bytes());
+    return Optional.of(
+        new ResolvedMention(
+            mention, EntityIds.format(entity), LongList.of(in.longs()), in.varint() == 1));
+  }
+}

@@ -1,0 +1,12 @@
+package coref.query.shard;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries a request to {@link ShardQueryHandler#answer} on some copy of a shard, and the reply
+ * back.
+ */
+public interface ShardTransport {
+  /** A request changes nothing and has one reply in an epoch, so it may be sent more than once. */
+  CompletableFuture<byte[]> ask(long epoch, int shard, byte[] request);
+}

@@ -1,9 +1,0 @@
-package coref.query.shard;
-
-import java.util.concurrent.CompletableFuture;
-
-/** Carries a request to {@link ShardAnswers#answer} on some copy of a shard, and the reply back. */
-public interface Shards {
-  /** A request changes nothing and has one reply in an epoch, so it may be sent more than once. */
-  CompletableFuture<byte[]> ask(long epoch, int shard, byte[] request);
-}

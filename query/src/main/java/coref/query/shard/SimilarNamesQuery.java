@@ -1,0 +1,80 @@
+package coref.query.shard;
+
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import coref.query.index.FuzzyNameIndex;
+import coref.query.index.NameIndexKey;
+import coref.query.index.SearchName;
+import coref.query.index.TypeBit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** The best of the names under one anchor that are like a name. */
+public record SimilarNamesQuery(NameIndexKey anchor, SearchName name, Set<Mention.Type> types)
+    implements ShardQuery<List<SimilarNamesQuery.NameMatch>> {
+  public static final int MAX_NAMES = 128;
+
+  /**
+   * A name by the key of its {@link coref.query.index.NamePostingList}, and how well it matches.
+   */
+  public record NameMatch(long list, int score) {
+    public static final Comparator<NameMatch> BEST_FIRST =
+        Comparator.comparingInt((NameMatch match) -> -match.score)
+            .thenComparingLong(NameMatch::list);
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.NAMES_LIKE;
+  }
+
+  @Override
+  public long key() {
+    return anchor.key(0, 0);
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.string(anchor.text())
+        .varint(anchor.part())
+        .string(String.join(" ", name.words()))
+        .varint(types.size());
+    types.forEach(type -> out.varint(TypeBit.of(type)));
+  }
+
+  static SimilarNamesQuery readFrom(ByteReader in) {
+    NameIndexKey anchor = new NameIndexKey(in.string(), in.count());
+    SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
+    Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
+    for (int left = in.count(); left > 0; left--) {
+      types.add(TypeBit.in(in.count()));
+    }
+    return new SimilarNamesQuery(anchor, name, types);
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    List<NameMatch> best =
+        FuzzyNameIndex.like(shard.rows(), anchor, name, types).long2IntEntrySet().stream()
+            .map(found -> new NameMatch(found.getLongKey(), found.getIntValue()))
+            .sorted(NameMatch.BEST_FIRST)
+            .limit(MAX_NAMES)
+            .toList();
+    out.varint(best.size());
+    best.forEach(match -> out.fixed64(match.list).varint(match.score));
+  }
+
+  @Override
+  public List<NameMatch> readAnswer(ByteReader in) {
+    List<NameMatch> matches = new ArrayList<>();
+    for (int left = in.count(); left > 0; left--) {
+      matches.add(new NameMatch(in.fixed64(), in.count()));
+    }
+    return matches;
+  }
+}

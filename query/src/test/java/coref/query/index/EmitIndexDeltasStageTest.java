@@ -1,0 +1,44 @@
+package coref.query.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class EmitIndexDeltasStageTest {
+  @Test
+  void aGiantsHomeHearsOfItsDistinctValuesAndNotOfEachMention() {
+    Exchange mail = new Exchange(0, new Sharding(1), List.of());
+    EmitIndexDeltasStage.DeltaCombiner outbox =
+        new EmitIndexDeltasStage.DeltaCombiner(mail, new Sharding(1));
+    for (int i = 0; i < 100_000; i++) {
+      Map<String, String> attrs = Map.of("city", "City " + i % 50);
+      Mention mention = new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null);
+      outbox.add(7, ProfileDelta.joining(mention), true);
+    }
+    outbox.close();
+    List<Packet> sent = mail.close();
+
+    assertThat(sent.stream().mapToInt(packet -> packet.bytes().length).sum()).isLessThan(2000);
+    List<ProfileDelta> received = new ArrayList<>();
+    new Exchange(0, new Sharding(1), sent)
+        .byKey(
+            EmitIndexDeltasStage.CONTRIBUTIONS,
+            ProfileDelta::readFrom,
+            (entity, all) -> received.addAll(all));
+    long city = AttributeTerms.of("city", "City 3");
+    int count = 0;
+    for (ProfileDelta one : received) {
+      for (int i = 0; i < one.terms().length; i++) {
+        count += one.terms()[i] == city ? one.count(i) : 0;
+      }
+    }
+    assertThat(count).isEqualTo(2000);
+  }
+}

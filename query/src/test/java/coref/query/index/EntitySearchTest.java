@@ -1,0 +1,470 @@
+package coref.query.index;
+
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
+import static coref.query.ScriptedCorpus.entity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.dataflow.Table;
+import coref.inference.schema.EntityIds;
+import coref.model.mentions.Mention;
+import coref.query.ScriptedCorpus;
+import coref.query.SearchRequest;
+import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.SearchHit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EntitySearchTest {
+  private final ScriptedCorpus corpus = new ScriptedCorpus(64);
+
+  @AfterEach
+  void close() {
+    corpus.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          Maria Okafor                         | OKAFOR, MARIA          | true
+          José Ñúñez                           | jose nunez             | true
+          Stanisław Großmann                   | Stanislaw Grossmann    | true
+          Seán O’Brien-Smith                   | Sean OBrien Smith      | true
+          Георгий Жуков                        | Georgiy Zhukov         | true
+          Wang Wei                             | 王伟                    | true
+          邓晓兰                                | Xiaolan Deng           | true
+          Νίκος Παππάς                         | nikos pappas           | true
+          Philips N.V.                         | philips nv             | true
+          ???                                  | ???                    | true
+          Maria Okafor                         | Maria Ada Okafor       | false
+          Maria Ada Okafor                     | Okafor Maria           | false
+          Okafor Maria Ada                     | Maria Okafor           | false
+          Maria Ada Okafor                     | Maria Okafro           | false
+          Maria A. Okafor                      | Maria Ada Okafor       | false
+          M. Okafor                            | Maria Okafor           | false
+          Maria Okafor                         | M Okafor               | false
+          Maria Okafor                         | Okafor                 | false
+          Maria Ada Okafor                     | Mria Okafor            | false
+          Javi Lopez Rodriguez                 | J Lopez                | false
+          M. Okafor                            | Mia Okafor             | false
+          A. H. O'Connor                       | OConnor H A            | true
+          One Two Three Four Five Six Seven Ate | Ate Six Two One Five Four Three Seven | true
+          Dr Maria Okafor                      | Maria Okafor           | false
+          Acme Ltd                             | Acme                   | false
+          Acme                                 | Acme Limited           | false
+          Acme Widgets Ltd                     | Acme Widgets Limited   | false
+          Koninklijke Philips Electronics N.V. | Philips Electronics    | false
+          """)
+  void findsANameHoweverItIsWritten(String stored, String asked, boolean exact) {
+    add(1, stored, Map.of());
+    add(2, "Somebody Else", Map.of());
+    List<SearchHit> hits =
+        corpus.publish().search(new SearchRequest(asked, null, Map.of(), 10)).join();
+    assertThat(hits).extracting(hit -> hit.entity().name()).containsExactly(stored);
+    assertThat(hits.get(0).score() == SearchName.EXACT).isEqualTo(exact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "maria okafor",
+        "john lee",
+        "andrew joseph",
+        "alexandra ada petrenko",
+        "siemens",
+        "nokia gmbh",
+        "m okafor"
+      })
+  void findsANameWithAnyOneTypoOnAFewShards(String name) {
+    add(1, name, Map.of());
+    SnapshotReader reader = corpus.publish();
+    for (String typo : typos(name)) {
+      corpus.shardsAsked.clear();
+      assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
+      assertThat(corpus.shardsAsked).as(typo).hasSizeLessThanOrEqualTo(8);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "City, leeds, 1",
+    "dob, 1953-10-24, 1",
+    "Birth date, 24 October 1953, 1",
+    "birth_date, 1953-10, 1",
+    "birth_date, 1953, 1",
+    "birth_date, 1971-04-19, 2",
+    "dateOfBirth, 19/04/1971, 2",
+    "share_class, B, 2",
+    "appointment_date, 2020-01-31, 2",
+    "birth_date, about 50 years ago, 3",
+    "birth_date, 1953-10-25, 0",
+    "birth_date, 1953-11, 0",
+    "birth_place, Leeds, 0"
+  })
+  void narrowsHoweverAKeyOrADateIsSpelled(String key, String value, int meant) {
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "birth_date", "1953-10-24"));
+    add(
+        2,
+        "Maria Okafor",
+        Map.of("DOB", "19/04/1971", "Share-Class", "B", "Appointment Date", "31 Jan 2020"));
+    add(3, "Maria Okafor", Map.of("born", "about 50 years ago"));
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of(key, value)))
+        .isEqualTo(meant == 0 ? List.of() : List.of(entity(meant)));
+  }
+
+  @Test
+  void aHitShowsItsAttributesUnderTheirCanonicalKeys() {
+    add(1, "Maria Okafor", Map.of("DOB", "19/04/1971", "Share-Class", "B"));
+    List<SearchHit> hits =
+        corpus.publish().search(new SearchRequest("Okafor", null, Map.of(), 1)).join();
+    assertThat(hits.get(0).entity().attrs())
+        .isEqualTo(Map.of("birth_date", "19/04/1971", "share_class", "B"));
+  }
+
+  @Test
+  void aShortPageHasTheClosestNameAndAmongEqualsTheLargestEntity() {
+    List<String> middle = List.of("Ada", "Bea", "Cleo", "Dora", "Edith", "Fay", "Gwen", "Hope");
+    for (int i = 0; i < middle.size(); i++) {
+      repeat(i == 4 ? 40 : 1, i + 1, "Maria " + middle.get(i) + " Okafor");
+    }
+    SearchRequest one = new SearchRequest("Maria Okafor", null, Map.of(), 1);
+    assertThat(corpus.publish().search(one).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Maria Edith Okafor");
+    add(20, "Maria Z Okafor", Map.of());
+    assertThat(corpus.publish().search(one).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Maria Z Okafor");
+  }
+
+  @Test
+  void everyDifferenceLowersAScore() {
+    SearchName asked = SearchName.of("Maria Ada Okafor");
+    List<Integer> scores =
+        Stream.of("Maria Ada Okafor", "Maria A Okafor", "Maria A Okafro", "Dr Maria A Okafro")
+            .map(name -> asked.score(SearchName.of(name)))
+            .toList();
+    assertThat(scores).doesNotHaveDuplicates().isSortedAccordingTo(Comparator.reverseOrder());
+  }
+
+  @Test
+  void aVeryLongNameIsShownByItsBeginning() {
+    String name = "Okafor " + "x".repeat(400);
+    add(1, name, Map.of());
+    assertThat(corpus.publish().search(new SearchRequest(name, null, Map.of(), 1)).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly(name.substring(0, NameSpelling.MAX_LENGTH));
+  }
+
+  private static List<String> typos(String name) {
+    List<String> typos = new ArrayList<>();
+    for (int i = name.startsWith("m ") ? 2 : 0; i <= name.length(); i++) {
+      String before = name.substring(0, i);
+      String rest = name.substring(i);
+      typos.add(before + "x" + rest);
+      if (rest.matches("\\w.*")) {
+        typos.add(before + rest.substring(1));
+        typos.add(before + "x" + rest.substring(1));
+      }
+      if (rest.matches("\\w\\w.*")) {
+        typos.add(before + rest.charAt(1) + rest.charAt(0) + rest.substring(2));
+      }
+    }
+    return typos;
+  }
+
+  @Test
+  void findsAnyTextByItselfAndForgetsItWhenItIsRevised() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    int[] alphabet =
+        "ab n v . ,'-·;0İßǅ㍿ﷺ王伟ЖьЪאبकि한かー😀\u00a0\u0301\u200b\t\n\0".codePoints().toArray();
+    for (int i = 0; i < 500; i++) {
+      StringBuilder text = new StringBuilder(i % 50 == 0 ? " ".repeat(299) : "");
+      random
+          .ints(random.nextInt(i % 20 == 0 ? 600 : 8), 0, alphabet.length)
+          .forEach(at -> text.appendCodePoint(alphabet[at]));
+      add(
+          i,
+          text.appendCodePoint(alphabet[2 * random.nextInt(2) + 1]).toString(),
+          Map.of("n", "" + i, "text", text.toString().replace(';', '.')));
+      add(i, "Ж" + text.reverse(), Map.of());
+    }
+    SnapshotReader reader = corpus.publish();
+    for (Mention mention : List.copyOf(corpus.mentions.values())) {
+      long entity = corpus.entityOf.get(mention.id());
+      if (!mention.attrs().isEmpty()) {
+        assertThat(ids(reader, mention.name(), PERSON, mention.attrs())).containsExactly(entity);
+      }
+      corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
+    }
+    corpus.publish();
+    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
+  }
+
+  @Test
+  void ranksTheVeryNameFirstAndThenBySize() {
+    add(1, "Maria Okafor", Map.of());
+    repeat(3, 2, "Maria Okafor");
+    repeat(9, 3, "Maria Okafro");
+    repeat(5, 4, "Maria Ada Okafor");
+    repeat(20, 5, "Maria Okonkwo");
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactly(entity(2), entity(1), entity(4), entity(3));
+  }
+
+  @Test
+  void similarNamesAreSoughtOnlyOnRequestOrIfNobodyHasTheVeryName() {
+    List<String> names = List.of("Maria Okafor", "OKAFOR, Maria A.", "M. Okafor", "Mria Okafor");
+    for (int i = 0; i < names.size(); i++) {
+      add(i, names.get(i), Map.of("n", "" + i));
+    }
+    SnapshotReader reader = corpus.publish();
+    assertThat(reader.search(new SearchRequest("Maria Okafor", null, Map.of(), 10)).join())
+        .hasSize(1);
+    assertThat(corpus.requests).isEqualTo(2);
+    assertThat(ids(reader, "Maria Okafor", null, Map.of())).hasSize(names.size());
+    assertThat(reader.search(new SearchRequest("Maria Okafor", null, Map.of("n", "3"), 10)).join())
+        .map(hit -> hit.entity().name())
+        .containsExactly("Mria Okafor");
+  }
+
+  @Test
+  void findsANameWithAnyOneTypoUnderAWordThatIsTooCommonToScan() {
+    for (int i = 0; i < 3000; i++) {
+      add(2, "b" + i + " Okafor", Map.of());
+    }
+    List<String> given = List.of("maria", "wei", "yu");
+    given.forEach(name -> add(1, name + " okafor", Map.of()));
+    SnapshotReader reader = corpus.publish();
+    for (String name : given) {
+      for (String typo : typos(name)) {
+        if (typo.length() > 1) {
+          assertThat(ids(reader, typo + " okafor", null, Map.of())).as(typo).contains(entity(1));
+        }
+      }
+    }
+  }
+
+  @Test
+  void narrowsByTypeAndByTheAttributesOfAnyMention() {
+    add(1, "Morgan Stanley", Map.of("postcode", "LS1 4AP"));
+    add(1, "M. Stanley", Map.of("associates", "Ann Lee; Bo Chen"));
+    add(2, "Morgan Stanley", Map.of("postcode", "LS1 4AP", "city", "Bo Chen"));
+    corpus.put(new Mention("c", null, COMPANY, "Morgan Stanley", Map.of(), null), entity(3));
+    SnapshotReader reader = corpus.publish();
+    assertThat(ids(reader, "Morgan Stanley", COMPANY, Map.of())).containsExactly(entity(3));
+    assertThat(ids(reader, "Morgan Stanly", COMPANY, Map.of())).containsExactly(entity(3));
+    assertThat(ids(reader, "Morgan Stanley", PERSON, Map.of()))
+        .containsExactly(entity(1), entity(2));
+    assertThat(
+            ids(
+                reader,
+                "Morgan Stanley",
+                null,
+                Map.of("postcode", "ls14ap", "associates", "bo chen")))
+        .containsExactly(entity(1));
+  }
+
+  @Test
+  void showsTheSpellingAndTheValuesThatAreUsedMost() {
+    add(1, "M. Okafor", Map.of("city", "York", "gender", "f"));
+    corpus.publish();
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "birth_date", "1971-04-09"));
+    add(1, "Maria Okafor", Map.of("city", "Leeds", "org", "Acme"));
+    assertThat(
+            corpus
+                .publish()
+                .search(new SearchRequest("M Okafor", null, Map.of(), 1))
+                .join()
+                .get(0)
+                .entity())
+        .isEqualTo(
+            new EntityPreview(
+                EntityIds.format(entity(1)),
+                PERSON,
+                "Maria Okafor",
+                3,
+                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme")));
+  }
+
+  @Test
+  void aHotNameAndAGiantEntityKeepRowsShortAndQueriesCheap() {
+    int namesakes = 40_000;
+    for (int i = 1; i <= namesakes; i++) {
+      add(i, "Wei Wang", Map.of("identifier", "id" + i));
+      add(
+          0,
+          i % 8 == 0 ? "Giant Holdings " + i : "Giant Holdings",
+          Map.of("address", i + " High St"));
+    }
+    repeat(4, 777, "Wei Wang");
+    SnapshotReader reader = corpus.publish();
+    for (Table table :
+        List.of(
+            EntityProfile.TABLE,
+            TermCounts.OVERFLOW,
+            NamePostingList.HEADS,
+            NamePostingList.TAILS)) {
+      assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
+    }
+    assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
+    assertThat(corpus.requests).isLessThanOrEqualTo(1 + 10);
+    for (int i : new int[] {1, 20_000, namesakes}) {
+      corpus.requests = 0;
+      Map<String, String> attrs = Map.of("identifier", "id" + i);
+      assertThat(reader.search(new SearchRequest("Wei Wang", PERSON, attrs, 10)).join())
+          .map(hit -> EntityIds.parse(hit.entity().id()))
+          .containsExactly(entity(i));
+      assertThat(corpus.requests).isLessThan(20);
+      assertThat(ids(reader, "Giant Holdings 4000", null, Map.of("address", i + " high st")))
+          .containsExactly(entity(0));
+    }
+  }
+
+  @Test
+  void aHotNameIsNarrowedByValuesThatAnEntityHasUnderAnotherName() {
+    for (int i = 0; i < 4 * NamePostingList.MAX_UNINDEXED; i++) {
+      add(i, "Wei Wang", Map.of("identifier", "id" + i, "city", i == 0 ? "York" : "Leeds"));
+    }
+    add(1000, "Wei Wang", Map.of("identifier", "mine"));
+    add(1000, "David Wong", Map.of("occupation", "chef"));
+    add(1001, "Wei Wang", Map.of());
+    add(1001, "Dr Wei Wang", Map.of("city", "York"));
+    SnapshotReader reader = corpus.publish();
+    assertThat(ids(reader, "Wei Wang", null, Map.of("identifier", "mine", "occupation", "chef")))
+        .containsExactly(entity(1000));
+    assertThat(
+            reader.search(new SearchRequest("Wei Wang", null, Map.of("city", "York"), 10)).join())
+        .map(hit -> EntityIds.parse(hit.entity().id()))
+        .containsExactly(entity(0), entity(1001));
+  }
+
+  /** The list is short, then long, then indexed, and at last gone. */
+  @Test
+  void narrowsAHotNameAsBruteForceDoesWhileItsEntitiesComeAndGo() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    for (int entities : new int[] {5, 300, 6000, 4000, 40}) {
+      for (int i = 0; i < entities; i++) {
+        // Entities 0 and 1 outgrow their profiles, and entity 1 has values under other names.
+        int entity = i % 3 == 0 ? random.nextInt(2) : random.nextInt(entities);
+        String name = entity == 1 && i % 2 == 0 ? "Alias " + i : "Wei Wang";
+        Map<String, String> attrs =
+            Map.of("city", "c" + random.nextInt(200), "phone", "p" + random.nextInt(50_000));
+        String id = "m" + random.nextInt(4 * entities);
+        corpus.put(new Mention(id, null, PERSON, name, attrs, null), entity(entity));
+      }
+      checkNarrowing(corpus.publish(), random);
+    }
+    assertThat(corpus.rowLengths(TermIndex.TABLE)).isNotEmpty();
+    for (String id : List.copyOf(corpus.mentions.keySet())) {
+      corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(0));
+    }
+    corpus.publish();
+    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(NamePostingList.TAILS)).isEmpty();
+    assertThat(corpus.rowLengths(TermCounts.OVERFLOW)).isEmpty();
+  }
+
+  private void checkNarrowing(SnapshotReader reader, Random random) {
+    Map<Long, List<Mention>> entities = corpus.entities();
+    entities.values().removeIf(all -> all.stream().noneMatch(m -> m.name().equals("Wei Wang")));
+    List<Mention> mentions = List.copyOf(corpus.mentions.values());
+    for (int i = 0; i < 40; i++) {
+      Map<String, String> attrs =
+          new HashMap<>(mentions.get(random.nextInt(mentions.size())).attrs());
+      attrs.keySet().removeIf(key -> random.nextBoolean());
+      List<Long> expected = new ArrayList<>(entities.keySet());
+      attrs.forEach(
+          (key, value) ->
+              expected.removeIf(
+                  id ->
+                      entities.get(id).stream().noneMatch(m -> m.attrs().get(key).equals(value))));
+      int limit = random.nextBoolean() ? 10 : SearchRequest.MAX_LIMIT;
+      assertThat(reader.search(new SearchRequest("Wang Wei", PERSON, attrs, limit)).join())
+          .as("%s", attrs)
+          .extracting(hit -> EntityIds.parse(hit.entity().id()))
+          .hasSize(Math.min(limit, expected.size()))
+          .doesNotHaveDuplicates()
+          .isSubsetOf(expected);
+    }
+  }
+
+  @Test
+  void theLargestNamesakesAreShownWhenLargerOnesHaveLeft() {
+    for (int entity = 1; entity <= 50; entity++) {
+      repeat(entity > 40 ? 6 : entity > 30 ? 3 : 1, entity, "Maria Okafor");
+    }
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactlyInAnyOrderElementsOf(entities(41, 50));
+    List<Long> largest = entities(41, 50);
+    Map.copyOf(corpus.entityOf)
+        .forEach(
+            (id, entity) -> {
+              if (largest.contains(entity)) {
+                corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity);
+              }
+            });
+    assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
+        .containsExactlyInAnyOrderElementsOf(entities(31, 40));
+  }
+
+  @Test
+  void aLargeClusterSpreadsTheNamesThatShareAWord() {
+    try (ScriptedCorpus large = new ScriptedCorpus(4 * NameIndexKey.SHARDS_A_PART)) {
+      for (int i = 0; i < 800; i++) {
+        String name = "Acme" + i / 16 * 111 + " Services";
+        large.put(new Mention("m" + i, null, COMPANY, name, Map.of("n", "" + i), null), entity(i));
+      }
+      SnapshotReader reader = large.publish();
+      for (int shard = 0; shard < large.workers.sharding().shards(); shard++) {
+        List<Long> keys = new ArrayList<>();
+        large.workers.rows(shard).scan(FuzzyNameIndex.TABLE, (key, row) -> keys.add(key));
+        assertThat(keys).as("of the 50 rows of the word").hasSizeLessThan(25);
+      }
+      for (int i = 16; i < 800; i += 16) {
+        assertThat(ids(reader, "Xcme" + i / 16 * 111 + " Services", null, Map.of("n", "" + i)))
+            .containsExactly(entity(i));
+      }
+    }
+  }
+
+  private static List<Long> entities(int first, int last) {
+    return IntStream.rangeClosed(first, last).mapToObj(ScriptedCorpus::entity).toList();
+  }
+
+  private void repeat(int times, int entity, String name) {
+    for (int i = 0; i < times; i++) {
+      add(entity, name, Map.of());
+    }
+  }
+
+  private void add(int entity, String name, Map<String, String> attrs) {
+    corpus.put(
+        new Mention("m" + corpus.mentions.size(), null, PERSON, name, attrs, null), entity(entity));
+  }
+
+  private static List<Long> ids(
+      SnapshotReader reader, String name, Mention.Type type, Map<String, String> attrs) {
+    return reader.search(new SearchRequest(name, type, attrs, 10, true)).join().stream()
+        .map(hit -> EntityIds.parse(hit.entity().id()))
+        .toList();
+  }
+}

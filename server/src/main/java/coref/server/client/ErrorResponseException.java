@@ -1,0 +1,36 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+
+/** A server answered with an error. */
+public final class ErrorResponseException extends IOException {
+  private static final long serialVersionUID = 1L;
+
+  private final int status;
+  private final transient JsonNode problem;
+
+  ErrorResponseException(URI gateway, int status, JsonNode problem) {
+    super(message(gateway, status, problem));
+    this.status = status;
+    this.problem = problem;
+  }
+
+  private static String message(URI gateway, int status, JsonNode problem) {
+    if (status == 401) {
+      return gateway + " refused the token; set COREF_TOKEN to one of its own.";
+    }
+    String detail = problem.path("detail").asText("that is no answer of coref; check the URL.");
+    return gateway + " answered " + status + ": " + detail;
+  }
+
+  public int status() {
+    return status;
+  }
+
+  /** The problem document, or a missing node if the answer was none. */
+  public JsonNode problem() {
+    return problem;
+  }
+}

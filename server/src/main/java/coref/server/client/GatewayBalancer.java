@@ -1,0 +1,47 @@
+package coref.server.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses where a request goes: to the gateway with the fewest under way, so that a paused one
+ * holds up few, and not to one that has just failed.
+ */
+final class GatewayBalancer {
+  private static final Duration SHUNNED = Duration.ofSeconds(10);
+
+  private final List<URI> leastRecentFirst;
+  private final Map<URI, Integer> underWay = new HashMap<>();
+  private final Map<URI, Long> failedAt = new HashMap<>();
+
+  GatewayBalancer(List<URI> urls) {
+    leastRecentFirst = new ArrayList<>(urls);
+  }
+
+  synchronized URI choose() {
+    long now = System.nanoTime();
+    failedAt.values().removeIf(failed -> now - failed > SHUNNED.toNanos());
+    Comparator<URI> healthyFirst = Comparator.comparing(failedAt::containsKey);
+    URI chosen =
+        Collections.min(
+            leastRecentFirst, healthyFirst.thenComparing(url -> underWay.getOrDefault(url, 0)));
+    leastRecentFirst.remove(chosen);
+    leastRecentFirst.add(chosen);
+    underWay.merge(chosen, 1, Integer::sum);
+    return chosen;
+  }
+
+  synchronized void failed(URI gateway) {
+    failedAt.put(gateway, System.nanoTime());
+  }
+
+  synchronized void done(URI gateway) {
+    underWay.merge(gateway, -1, Integer::sum);
+  }
+}

@@ -1,0 +1,60 @@
+package coref.server.client;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.MentionJson;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** As many lines of a file as make one request, with their numbers in the file. */
+final class IngestBatch {
+  private static final int BYTES = 1 << 20;
+
+  private final Path file;
+  private final List<byte[]> lines = new ArrayList<>();
+  private final List<Long> numbers = new ArrayList<>();
+  private int bytes;
+
+  IngestBatch(Path file) {
+    this.file = file;
+  }
+
+  void add(byte[] line, long number) {
+    lines.add(line);
+    numbers.add(number);
+    bytes += line.length;
+  }
+
+  boolean isFull() {
+    return bytes >= BYTES;
+  }
+
+  List<byte[]> lines() {
+    return lines;
+  }
+
+  /** Throws for the first bad line, as a gateway would. */
+  void check() {
+    for (int i = 0; i < lines.size(); i++) {
+      try {
+        MentionJson.parse(lines.get(i), 0, lines.get(i).length);
+      } catch (BadInputException e) {
+        throw badLine(i, e.getMessage());
+      }
+    }
+  }
+
+  BadInputException badLine(int index, String detail) {
+    return new BadInputException(file + ":" + numbers.get(index) + ": " + detail);
+  }
+
+  byte[] body() {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (byte[] line : lines) {
+      body.writeBytes(line);
+      body.write('\n');
+    }
+    return body.toByteArray();
+  }
+}

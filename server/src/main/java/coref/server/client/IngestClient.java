@@ -1,0 +1,209 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.LineReader;
+import coref.server.client.CorefClient.AcknowledgingGateway;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** Sends files of mentions, and can then wait until a settled snapshot holds them. */
+public final class IngestClient {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** How long a settled system may stand still before it is asked for another epoch. */
+  private static final Duration STANDSTILL = Duration.ofMinutes(2);
+
+  /** Reads a file as lines of NDJSON. */
+  public interface LineFormat {
+    LineFormat NDJSON = IngestClient::readLines;
+
+    void read(Path file, LineConsumer lines) throws IOException, InterruptedException;
+  }
+
+  /** Takes a line, with the number by which a message names its place in the file. */
+  public interface LineConsumer {
+    void accept(byte[] line, long number) throws IOException, InterruptedException;
+  }
+
+  private enum Coverage {
+    HELD,
+    WAITING,
+    UNKNOWN
+  }
+
+  private final CorefClient client;
+  private final int parallel;
+  private final AtomicLong acknowledged = new AtomicLong();
+  private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
+  private volatile byte[] repeat;
+
+  /** Keeps this many requests under way. */
+  public IngestClient(CorefClient client, int parallel) {
+    this.client = client;
+    this.parallel = parallel;
+  }
+
+  /**
+   * Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out.
+   */
+  public static void check(List<Path> files, LineFormat format)
+      throws IOException, InterruptedException {
+    requireReadable(files);
+    int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+    List<Path> repeatable = files.stream().filter(Files::isRegularFile).toList();
+    forEachPortion(repeatable, format, threads, portion -> portion::check);
+  }
+
+  /** Returns once every mention of these files of NDJSON is acknowledged. */
+  public void send(List<Path> files) throws IOException, InterruptedException {
+    send(files, LineFormat.NDJSON);
+  }
+
+  public void send(List<Path> files, LineFormat format) throws IOException, InterruptedException {
+    requireReadable(files);
+    forEachPortion(files, format, parallel, portion -> () -> send(portion));
+  }
+
+  /** How many mentions have been acknowledged so far. Any thread may ask. */
+  public long acknowledged() {
+    return acknowledged.get();
+  }
+
+  private static void requireReadable(List<Path> files) {
+    for (Path file : files) {
+      if (Files.isDirectory(file) || !Files.isReadable(file)) {
+        throw new BadInputException(file + ": no such file, or not readable; check the path");
+      }
+    }
+  }
+
+  private static void readLines(Path file, LineConsumer consumer)
+      throws IOException, InterruptedException {
+    try (InputStream in = Files.newInputStream(file)) {
+      LineReader lines = new LineReader(in);
+      while (advance(file, lines)) {
+        consumer.accept(lines.bytes(), lines.number());
+      }
+    }
+  }
+
+  private static boolean advance(Path file, LineReader lines) throws IOException {
+    try {
+      return lines.next();
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ":" + lines.number() + ": " + e.getMessage());
+    }
+  }
+
+  private static void forEachPortion(
+      List<Path> files,
+      LineFormat format,
+      int threads,
+      Function<IngestBatch, ParallelTasks.Task> task)
+      throws IOException, InterruptedException {
+    try (ParallelTasks tasks = new ParallelTasks(threads)) {
+      for (Path file : files) {
+        IngestBatch[] filling = {new IngestBatch(file)};
+        format.read(
+            file,
+            (line, number) -> {
+              filling[0].add(line, number);
+              if (filling[0].isFull()) {
+                tasks.start(task.apply(filling[0]));
+                filling[0] = new IngestBatch(file);
+              }
+            });
+        if (!filling[0].lines().isEmpty()) {
+          tasks.start(task.apply(filling[0]));
+        }
+      }
+      tasks.awaitAll();
+    }
+  }
+
+  private void send(IngestBatch portion) throws IOException, InterruptedException {
+    try {
+      acknowledgers.add(client.ingest(portion.body()));
+    } catch (ErrorResponseException e) {
+      JsonNode error = e.problem().path("errors").path(0);
+      if (error.isMissingNode()) {
+        throw e;
+      }
+      throw portion.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
+    }
+    repeat = portion.lines().get(0);
+    acknowledged.addAndGet(portion.lines().size());
+  }
+
+  /**
+   * {@link #awaitSettled(EpochFailureMonitor)}, giving up on an epoch that has been failing for ten
+   * minutes.
+   */
+  public JsonNode awaitSettled() throws IOException, InterruptedException {
+    return awaitSettled(new EpochFailureMonitor(client, Duration.ofMinutes(10)));
+  }
+
+  /**
+   * Returns a settled snapshot that holds all that was sent.
+   *
+   * <p>Counting mentions would not tell, given repeats and other writers. Two epochs from now they
+   * are certainly held, but an idle system publishes no more, so the gateways that acknowledged
+   * them are asked as well. If one of those is gone, a repeated mention brings on another epoch.
+   */
+  public JsonNode awaitSettled(EpochFailureMonitor failures)
+      throws IOException, InterruptedException {
+    JsonNode snapshot = client.latest();
+    long certain = epoch(snapshot) + 2;
+    long prompted = -1;
+    long seenAt = System.nanoTime();
+    while (true) {
+      long epoch = epoch(snapshot);
+      if (snapshot.path("settled").asBoolean()) {
+        Coverage coverage = epoch >= certain ? Coverage.HELD : coverage(epoch);
+        if (coverage == Coverage.HELD) {
+          return snapshot;
+        }
+        boolean still = System.nanoTime() - seenAt > STANDSTILL.toNanos();
+        if (prompted != epoch && (coverage == Coverage.UNKNOWN || still)) {
+          client.ingest(repeat);
+          prompted = epoch;
+        }
+      }
+      failures.check();
+      Thread.sleep(POLL.toMillis());
+      snapshot = client.latest();
+      seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();
+    }
+  }
+
+  private Coverage coverage(long epoch) throws InterruptedException {
+    for (AcknowledgingGateway acknowledger : acknowledgers) {
+      JsonNode backlog;
+      try {
+        backlog = client.onlyAt(acknowledger.url()).get("/v1/backlog");
+      } catch (IOException gone) {
+        return Coverage.UNKNOWN;
+      }
+      if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
+        return Coverage.UNKNOWN;
+      }
+      if (epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0) {
+        return Coverage.WAITING;
+      }
+    }
+    return Coverage.HELD;
+  }
+
+  private static long epoch(JsonNode answer) {
+    return answer.path("epoch").asLong();
+  }
+}

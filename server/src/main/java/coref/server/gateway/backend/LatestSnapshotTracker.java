@@ -1,0 +1,137 @@
+package coref.server.gateway.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the promise that epochs go forward only. A request gets the result of a read of the pointer
+ * that began after the request did, never of one that was already under way. All requests that
+ * arrive during one read share the next. While the pointer holds a lease, none has to wait.
+ */
+final class LatestSnapshotTracker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LatestSnapshotTracker.class);
+  private static final long PATIENCE_MILLIS = 2000;
+
+  /** Without requests the pointer is still read this often, to notice epochs and splits. */
+  private static final long IDLE_MILLIS = 500;
+
+  private final EpochPointer pointer;
+  private final LongConsumer waitedNanos;
+  private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
+  private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
+  private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
+  private CompletableFuture<Manifest> nextRead;
+
+  /** Does not wait for the pointer, so a node that starts while cut off can say so. */
+  LatestSnapshotTracker(EpochPointer pointer, LongConsumer waitedNanos) {
+    this.waitedNanos = waitedNanos;
+    this.pointer = pointer;
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  /** A snapshot at least as new as any published before this call. Fails soon if in doubt. */
+  CompletableFuture<Manifest> get() {
+    return pointer
+        .latestIfKnown()
+        .map(known -> completedFuture(saw(known)))
+        .orElseGet(this::joinNextRead);
+  }
+
+  private synchronized CompletableFuture<Manifest> joinNextRead() {
+    if (nextRead == null || nextRead.isDone()) {
+      nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
+      notifyAll();
+    }
+    long began = System.nanoTime();
+    return nextRead
+        .whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began))
+        .exceptionallyCompose(failure -> failedFuture(explain(failure)));
+  }
+
+  private static ProblemException explain(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof FormatVersions.FormatTooNewException newer
+        ? ProblemException.unavailable("This node cannot answer: " + newer.getMessage() + ".")
+        : unsure();
+  }
+
+  private static ProblemException unsure() {
+    return ProblemException.unavailable(
+        "This node cannot be sure which epoch is the newest; try again, or ask another node.");
+  }
+
+  /**
+   * The work's outcome, unless a read of the pointer fails first. A node that has just been cut off
+   * learns of it that way well before its calls to shards and bookies time out.
+   */
+  @SuppressWarnings("CollectionUndefinedEquality") // Identity is what is meant.
+  <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
+    CompletableFuture<T> outcome = work.copy();
+    underWay.add(outcome);
+    var unused = outcome.whenComplete((result, failure) -> underWay.remove(outcome));
+    return outcome;
+  }
+
+  /** The newest snapshot known here, if any. It may be stale: no answer may be read from it. */
+  Optional<Manifest> lastSeen() {
+    return Optional.ofNullable(lastSeen.get());
+  }
+
+  private Manifest saw(Manifest snapshot) {
+    lastSeen.accumulateAndGet(
+        snapshot, (old, seen) -> old == null || seen.epoch() > old.epoch() ? seen : old);
+    return snapshot;
+  }
+
+  private void readOnAndOn() {
+    try {
+      read(new CompletableFuture<>());
+      while (!Thread.currentThread().isInterrupted()) {
+        read(awaitRequests());
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("Closed");
+    }
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Waking early costs one read.
+  private synchronized CompletableFuture<Manifest> awaitRequests() throws InterruptedException {
+    if (nextRead == null) {
+      wait(IDLE_MILLIS);
+    }
+    CompletableFuture<Manifest> waiting = nextRead == null ? new CompletableFuture<>() : nextRead;
+    nextRead = null;
+    return waiting;
+  }
+
+  private void read(CompletableFuture<Manifest> waiting) {
+    try {
+      waiting.complete(saw(pointer.latest()));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Could not read the epoch pointer", e);
+      underWay.forEach(outcome -> outcome.completeExceptionally(unsure()));
+      waiting.completeExceptionally(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.interrupt();
+  }
+}

@@ -1,0 +1,79 @@
+package coref.server.gateway.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.server.gateway.http.ApiResponse;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The replies lately made from the newest epoch, by their URL. A snapshot never changes, and each
+ * request learns its epoch before it looks here, so a remembered reply is the very one that would
+ * be made again. The dearest questions, for a common name or a large entity, are also the most
+ * often asked. Thread-safe.
+ */
+public final class ResponseCache {
+  /** About what an entry takes beside its URL and its body. */
+  private static final int ENTRY_BYTES = 200;
+
+  /** No reply may take more than this part of the room. */
+  private static final int LARGEST_PART = 32;
+
+  private final long room;
+  private final Runnable onHit;
+  private final Map<String, ApiResponse> replies =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private long epoch;
+  private long bytes;
+
+  public ResponseCache(long room, Runnable onHit) {
+    this.room = room;
+    this.onHit = onHit;
+  }
+
+  /** The reply that the URL has in that epoch. A failure is not remembered. */
+  public CompletableFuture<ApiResponse> reply(
+      long epoch, String url, Supplier<CompletableFuture<ApiResponse>> maker) {
+    ApiResponse known = get(epoch, url);
+    if (known == null) {
+      return maker.get().thenApply(made -> put(epoch, url, made));
+    }
+    onHit.run();
+    return completedFuture(known);
+  }
+
+  private synchronized ApiResponse get(long wanted, String url) {
+    if (wanted > epoch) {
+      epoch = wanted;
+      replies.clear();
+      bytes = 0;
+    }
+    return wanted == epoch ? replies.get(url) : null;
+  }
+
+  private synchronized ApiResponse put(long madeFrom, String url, ApiResponse reply) {
+    long size = sizeOf(url, reply);
+    if (madeFrom == epoch && size <= room / LARGEST_PART && !replies.containsKey(url)) {
+      replies.put(url, reply);
+      bytes += size;
+      forgetOldest();
+    }
+    return reply;
+  }
+
+  private void forgetOldest() {
+    Iterator<Map.Entry<String, ApiResponse>> oldestFirst = replies.entrySet().iterator();
+    while (bytes > room) {
+      Map.Entry<String, ApiResponse> oldest = oldestFirst.next();
+      bytes -= sizeOf(oldest.getKey(), oldest.getValue());
+      oldestFirst.remove();
+    }
+  }
+
+  private static long sizeOf(String url, ApiResponse reply) {
+    return (long) ENTRY_BYTES + url.length() + reply.body().length;
+  }
+}

@@ -1,0 +1,148 @@
+package coref.server.gateway.backend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
+
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.store.BlobStore;
+import coref.store.Storage;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Chooses the one snapshot that a request is answered from, and names it in the reply. */
+public final class SnapshotSelector implements AutoCloseable {
+  private static final String HEADER = "Coref-Epoch";
+  private static final int PATIENCE_SECONDS = 3;
+  private static final Manifest NONE = Manifest.empty(1, 0);
+
+  /** Makes a reply from a snapshot. */
+  public interface SnapshotHandler extends Function<Manifest, CompletableFuture<ApiResponse>> {}
+
+  private final EpochPointer pointer;
+  private final BlobStore blobs;
+  private final LatestSnapshotTracker latest;
+  private final BoundedThreadPool lookups = new BoundedThreadPool("older-epochs", 2);
+
+  public SnapshotSelector(Storage storage, GatewayMetrics metrics) {
+    this.pointer = storage.pointer();
+    this.blobs = storage.blobs();
+    this.latest = new LatestSnapshotTracker(pointer, metrics::waitedForEpoch);
+  }
+
+  /** The newest snapshot known here, if any. It may be stale. */
+  public Optional<Manifest> known() {
+    return latest.lastSeen();
+  }
+
+  /** The same for counting and reporting, with an empty snapshot standing in for none. */
+  public Manifest lastSeen() {
+    return known().orElse(NONE);
+  }
+
+  /** Fails soon if this node is cut off. */
+  public CompletableFuture<Manifest> latest() {
+    return latest.get();
+  }
+
+  public CompletableFuture<ApiResponse> unlessCutOff(CompletableFuture<ApiResponse> reply) {
+    return latest.unlessCutOff(reply);
+  }
+
+  public CompletableFuture<ApiResponse> readLatest(SnapshotHandler reading) {
+    return latest.get().thenCompose(snapshot -> read(snapshot, reading));
+  }
+
+  /**
+   * Reads a named epoch. The newest is learned first even so: an epoch that one client has been
+   * answered from must be one that every other gateway will find.
+   */
+  public CompletableFuture<ApiResponse> readAt(long epoch, SnapshotHandler reading) {
+    return latest
+        .get()
+        .thenCompose(
+            newest -> {
+              if (epoch > newest.epoch()) {
+                return read(newest, unpublished(epoch));
+              }
+              return (epoch == newest.epoch() ? completedFuture(newest) : older(epoch))
+                  .thenCompose(snapshot -> read(snapshot, reading));
+            });
+  }
+
+  /** The same for a reading that needs more than the record, which is all that may be left. */
+  public CompletableFuture<ApiResponse> readWholeAt(long epoch, SnapshotHandler reading) {
+    return readAt(
+        epoch,
+        snapshot -> reading.apply(snapshot).exceptionallyCompose(e -> unlessStripped(snapshot, e)));
+  }
+
+  private CompletableFuture<ApiResponse> unlessStripped(Manifest snapshot, Throwable failure) {
+    if (snapshot.epoch() == lastSeen().epoch() || !(failure.getCause() instanceof IOException)) {
+      return failedFuture(failure);
+    }
+    return lookups
+        .call(() -> isWhole(snapshot))
+        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .thenCompose(whole -> failedFuture(whole ? failure : gone(snapshot.epoch())));
+  }
+
+  private boolean isWhole(Manifest snapshot) throws IOException {
+    Set<Long> stored = blobs.list().stream().map(BlobStore.ListedBlob::id).collect(toSet());
+    return snapshot.segments().stream()
+        .flatMap(List::stream)
+        .map(Segment::blob)
+        .allMatch(stored::contains);
+  }
+
+  private CompletableFuture<Manifest> older(long epoch) {
+    return lookups
+        .call(() -> pointer.at(epoch).orElseThrow(() -> gone(epoch)))
+        .orTimeout(PATIENCE_SECONDS, SECONDS);
+  }
+
+  private CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
+    return unlessCutOff(reading.apply(snapshot))
+        .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
+  }
+
+  /** Refuses to read derived tables of another format. The record can be streamed all the same. */
+  public void requireUpgraded(Manifest snapshot) {
+    if (snapshot.needsUpgrade()) {
+      throw snapshot.epoch() < lastSeen().epoch()
+          ? gone(snapshot.epoch())
+          : ProblemException.unavailable(
+                  "The data is being upgraded to this version of coref, and queries wait for that. Ingest and export go on.")
+              .member("upgrading", true);
+    }
+  }
+
+  public static SnapshotHandler unpublished(long epoch) {
+    return newest -> {
+      String detail = "Epoch %d is not published; the newest is %d.";
+      return completedFuture(
+          new ProblemException(404, detail.formatted(epoch, newest.epoch())).toReply());
+    };
+  }
+
+  private static ProblemException gone(long epoch) {
+    return new ProblemException(
+        410, "Epoch " + epoch + " is no longer retained; start again at the newest.");
+  }
+
+  @Override
+  public void close() {
+    latest.close();
+    lookups.close();
+  }
+}

@@ -1,0 +1,113 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.inference.schema.EntityIds;
+import coref.model.mentions.BadInputException;
+import coref.query.ChangeFeed;
+import coref.query.SnapshotReader;
+import coref.query.index.EntityChange;
+import coref.query.index.EntityChange.Kind;
+import coref.query.results.PageCursor;
+import coref.query.results.ResultPage;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The feed of entities that were created, merged and split. */
+public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries) {
+  public CompletableFuture<ApiResponse> list(ApiRequest request) {
+    int limit = request.limit(QueryEndpoints.PAGE, SnapshotReader.MAX_LIMIT);
+    return epochs.readLatest(
+        snapshot -> {
+          ChangeFeed feed = feed(request, snapshot);
+          long last = Math.max(feed.from(), feed.to());
+          if (last > snapshot.epoch()) {
+            return SnapshotSelector.unpublished(last).apply(snapshot);
+          }
+          long known = snapshot.provenance().historyFrom();
+          if (feed.from() < known) {
+            String detail =
+                "This service was restored from an export, and has the changes after epoch %d only.";
+            return completedFuture(new ProblemException(410, detail.formatted(known)).toReply());
+          }
+          return queries
+              .reading(
+                  request,
+                  limit,
+                  reader -> reader.changes(feed, limit).thenApply(Optional::of),
+                  (page, json) -> write(feed, page, json))
+              .apply(snapshot);
+        });
+  }
+
+  private static ChangeFeed feed(ApiRequest request, Manifest newest) {
+    PageCursor cursor = QueryEndpoints.cursor(request);
+    if (cursor != null) {
+      return ChangeFeed.after(cursor);
+    }
+    int from = request.integer("from", -1);
+    if (from < 0) {
+      throw new BadInputException(
+          "\"from\" is missing or negative; give the epoch after which to list the changes");
+    }
+    long to = request.parameter("to") == null ? newest.epoch() : request.integer("to", 0);
+    if (to < from && request.parameter("to") != null) {
+      throw new BadInputException("\"to\" is " + to + "; expected " + from + " or later");
+    }
+    String kinds = request.parameter("kind");
+    return ChangeFeed.of(
+        from,
+        to,
+        kinds == null
+            ? List.of(Kind.values())
+            : Arrays.stream(kinds.split(",", -1)).map(ChangeFeedEndpoint::kind).toList());
+  }
+
+  private static Kind kind(String label) {
+    for (Kind kind : Kind.values()) {
+      if (kind.label().equals(label)) {
+        return kind;
+      }
+    }
+    throw new BadInputException(
+        "\"kind\" has \"" + label + "\"; expected \"created\", \"merged\" or \"split\"");
+  }
+
+  private static void write(ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)
+      throws IOException {
+    json.writeNumberField("from", feed.from());
+    json.writeNumberField("to", feed.to());
+    json.writeArrayFieldStart("changes");
+    for (EntityChange change : page.items()) {
+      json.writeStartObject();
+      json.writeNumberField("epoch", change.epoch());
+      json.writeStringField("kind", change.kind().label());
+      writeShare(change.entity(), change.mentions(), json);
+      json.writeArrayFieldStart("into");
+      for (EntityChange.Destination share : change.into()) {
+        json.writeStartObject();
+        writeShare(share.entity(), share.mentions(), json);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    QueryEndpoints.writeNext(page, json);
+  }
+
+  private static void writeShare(long entity, long mentions, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("entity", EntityIds.format(entity));
+    json.writeNumberField("mentions", mentions);
+  }
+}

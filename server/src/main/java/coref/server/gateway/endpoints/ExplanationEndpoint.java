@@ -1,0 +1,80 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Throwables;
+import coref.query.EntityTooLargeException;
+import coref.query.MentionScorer.Alternative;
+import coref.query.MentionScorer.EntityScore;
+import coref.query.MentionScorer.Explanation;
+import coref.query.index.EntityPreview;
+import coref.query.results.ResolvedMention;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Says why a mention is in its entity, and in no other. */
+public record ExplanationEndpoint(
+    SnapshotSelector epochs, QueryEndpoints queries, ScoringExecutor scorers) {
+  private record FactorScore(String name, long score) {}
+
+  public CompletableFuture<ApiResponse> explain(ApiRequest request) {
+    return epochs.readLatest(
+        snapshot -> {
+          QueryEndpoints.SnapshotQuery<Explanation> question =
+              reader ->
+                  reader.mention(request.argument()).thenCompose(found -> explain(found, snapshot));
+          return queries
+              .reading(request, QueryEndpoints.MANY, question, ExplanationEndpoint::write)
+              .apply(snapshot)
+              .exceptionallyCompose(ExplanationEndpoint::refuseIfTooLarge);
+        });
+  }
+
+  private static CompletableFuture<ApiResponse> refuseIfTooLarge(Throwable failure) {
+    return Throwables.getRootCause(failure) instanceof EntityTooLargeException tooLarge
+        ? completedFuture(new ProblemException(422, tooLarge.getMessage()).toReply())
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<Optional<Explanation>> explain(
+      Optional<ResolvedMention> found, Manifest snapshot) {
+    return found.isEmpty()
+        ? completedFuture(Optional.empty())
+        : scorers.with(snapshot, scorer -> scorer.explain(found.get())).thenApply(Optional::of);
+  }
+
+  private static void write(Explanation explanation, JsonGenerator json) throws IOException {
+    write(explanation.own(), json);
+    json.writeArrayFieldStart("alternatives");
+    for (Alternative alternative : explanation.alternatives()) {
+      EntityPreview entity = alternative.fit().entity();
+      json.writeStartObject();
+      write(alternative.fit(), json);
+      json.writeStringField("type", entity.type().label());
+      json.writeStringField("name", entity.name());
+      json.writeNumberField("size", entity.size());
+      json.writeObjectField("attrs", entity.attrs());
+      json.writeStringField("mention", alternative.mention());
+      json.writeBooleanField("estimated", alternative.fit().estimated());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void write(EntityScore fit, JsonGenerator json) throws IOException {
+    json.writeStringField("entity", fit.entity().id());
+    json.writeNumberField("gain", fit.gain());
+    json.writeObjectField(
+        "terms",
+        fit.terms().entrySet().stream()
+            .map(term -> new FactorScore(term.getKey(), term.getValue()))
+            .toList());
+  }
+}

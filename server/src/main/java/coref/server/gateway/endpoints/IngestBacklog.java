@@ -1,0 +1,58 @@
+package coref.server.gateway.endpoints;
+
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * How much work this gateway has taken that no snapshot holds. An epoch has its mentions in memory,
+ * so the unit is an ordinary mention, and a long one counts as several.
+ */
+final class IngestBacklog {
+  private record AcceptedWork(long mentions, long weight, boolean bulk) {}
+
+  private final IngestLog.Appender appender;
+  private final Deque<AcceptedWork> taken = new ArrayDeque<>();
+  private long takenMentions;
+  private long takenWeight;
+  private long appendingWeight;
+
+  IngestBacklog(IngestLog.Appender appender) {
+    this.appender = appender;
+  }
+
+  synchronized long weight(Cut published) {
+    long waiting = appender.backlog(published);
+    // The log is taken up in order, so those that wait are the newest.
+    while (!taken.isEmpty() && takenMentions - taken.peek().mentions >= waiting) {
+      AcceptedWork oldest = taken.remove();
+      takenMentions -= oldest.mentions;
+      takenWeight -= oldest.weight;
+    }
+    return Math.max(waiting, takenWeight + appendingWeight);
+  }
+
+  /** That of a bulk load, which the usual limit does not cover. */
+  synchronized long bulkWeight() {
+    return taken.stream().filter(AcceptedWork::bulk).mapToLong(AcceptedWork::weight).sum();
+  }
+
+  /** Counts the body in if it fits. A body is never too large for an empty backlog. */
+  synchronized boolean tryBegin(ValidatedMentions body, Cut published, long allowed) {
+    long weight = weight(published);
+    if (weight > 0 && weight + body.weight() > allowed) {
+      return false;
+    }
+    appendingWeight += body.weight();
+    return true;
+  }
+
+  /** The body's appends have ended, well or not. */
+  synchronized void end(ValidatedMentions body) {
+    appendingWeight -= body.weight();
+    taken.add(new AcceptedWork(body.mentions(), body.weight(), body.bulk()));
+    takenMentions += body.mentions();
+    takenWeight += body.weight();
+  }
+}

@@ -1,0 +1,232 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.Manifest;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes mentions in. A request is checked and admitted as a whole before any of it is stored. */
+public final class IngestEndpoint implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(IngestEndpoint.class);
+  private static final int APPEND_SECONDS = 8;
+
+  /** A body that waits longer for its parser would be stored after its client has given up. */
+  private static final Duration PARSER_PATIENCE = Duration.ofSeconds(4);
+
+  private static final int ROOM_FOR_RULINGS = 10_000;
+  private static final String GATEWAY = "Coref-Gateway";
+
+  /** Tells a client whether a backlog of zero speaks of the mentions that it sent. */
+  private final String gateway = UUID.randomUUID().toString();
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final GatewayLimits limits;
+  private final GatewayMetrics metrics;
+  private final IngestLog.Appender appender;
+  private final IngestBacklog backlog;
+  private final BoundedThreadPool parsers =
+      BoundedThreadPool.yielding("parser", Math.min(BoundedThreadPool.CORES, 8));
+
+  /**
+   * The mentions that were published or waiting at this gateway's first request of a bulk load, or
+   * null. A gateway that has restarted knows no backlog of its own, but its share may be used up.
+   */
+  private volatile Long corpusAtStart;
+
+  public IngestEndpoint(
+      Deployment deployment,
+      SnapshotSelector epochs,
+      RequestBodyReceiver uploads,
+      GatewayLimits limits,
+      GatewayMetrics metrics)
+      throws IOException {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.uploads = uploads;
+    this.limits = limits;
+    this.metrics = metrics;
+    this.appender = deployment.storage().log().appender();
+    this.backlog = new IngestBacklog(appender);
+  }
+
+  public CompletableFuture<ApiResponse> mentions(ApiRequest request) {
+    return uploads
+        .receive(request.http())
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenCompose(this::answer);
+  }
+
+  private CompletableFuture<ApiResponse> answer(RequestBodyReceiver.Upload upload) {
+    Context loop = Vertx.currentContext();
+    CompletableFuture<Manifest> inTouch = epochs.latest();
+    // Storing does not wait for that, so that an election and a silent bookie are waited out at
+    // once.
+    // The log holds the bytes until it is done with them, even if the client is answered sooner.
+    CompletableFuture<ApiResponse> stored =
+        epochs
+            .known()
+            .map(CompletableFuture::completedFuture)
+            .orElse(inTouch)
+            .thenCompose(known -> store(upload))
+            .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
+    return inTouch
+        .thenCompose(newest -> epochs.unlessCutOff(stored))
+        .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
+  }
+
+  private CompletableFuture<ApiResponse> store(RequestBodyReceiver.Upload upload) {
+    long due = System.nanoTime() + PARSER_PATIENCE.toNanos();
+    // Asking first spares an overloaded node the parsing.
+    return allowance(0)
+        .thenCompose(
+            allowed -> {
+              if (weight() > 0 && weight() >= allowed) {
+                throw overloaded();
+              }
+              return parsers.call(() -> parse(upload, due));
+            })
+        .thenApply(this::requireRoom)
+        .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
+        .thenApply(this::acknowledgement);
+  }
+
+  private ValidatedMentions parse(RequestBodyReceiver.Upload upload, long due) throws IOException {
+    if (System.nanoTime() - due > 0) {
+      throw overloaded();
+    }
+    Manifest newest = epochs.lastSeen();
+    if (corpusAtStart == null && bulkBacklog(newest) > 0) {
+      Cut cut = deployment.storage().log().cut(newest.cut());
+      corpusAtStart = newest.resolution().mentions() + cut.mentionsSince(newest.cut());
+    }
+    return ValidatedMentions.parse(upload.read(), newest.epoch(), bulkBacklog(newest) > 0);
+  }
+
+  private long bulkBacklog(Manifest newest) {
+    long inherited = corpusAtStart == null ? 0 : corpusAtStart - newest.resolution().mentions();
+    return deployment.bulkBacklog(newest, Math.max(0, inherited));
+  }
+
+  /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
+  private ValidatedMentions requireRoom(ValidatedMentions body) {
+    long room = deployment.roomForMentions();
+    if (body.weight() > room) {
+      throw ProblemException.overloaded(
+          "This node's disk has room to resolve %d more mentions at a time. Send fewer, try again"
+                  .formatted(room)
+              + " later or at another node, or add nodes. Nothing was stored.");
+    }
+    return body;
+  }
+
+  /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */
+  CompletableFuture<ApiResponse> ruling(LogEntry batch, ApiResponse reply) {
+    return admit(ValidatedMentions.of(batch), bearable() + backlog.bulkWeight() + ROOM_FOR_RULINGS)
+        .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
+  }
+
+  private long bearable() {
+    return limits.backlogPerShard() * epochs.lastSeen().sharding().shards();
+  }
+
+  private CompletableFuture<Long> allowance(long more) {
+    long bulk = bulkBacklog(epochs.lastSeen());
+    if (weight() + more < bulk) {
+      return completedFuture(bulk);
+    }
+    return deployment.backlogAllowed(bearable(), weight() + more);
+  }
+
+  /** Gives how many it stored. */
+  private CompletableFuture<Long> admit(ValidatedMentions body, long allowed) {
+    if (body.mentions() == 0) {
+      return completedFuture(0L);
+    }
+    if (!backlog.tryBegin(body, epochs.lastSeen().cut(), allowed)) {
+      throw overloaded();
+    }
+    return parsers
+        .call(() -> body.appendTo(appender))
+        .thenCompose(Function.identity())
+        .handle((done, failure) -> appended(body, failure));
+  }
+
+  private long appended(ValidatedMentions body, Throwable failure) {
+    backlog.end(body);
+    if (failure != null) {
+      LOG.warn("Could not append {} mentions: {}", body.mentions(), failure.toString());
+      throw unknownOutcome();
+    }
+    deployment.wake();
+    return body.mentions();
+  }
+
+  private ApiResponse acknowledgement(long mentions) {
+    metrics.acknowledged(mentions);
+    return ApiResponse.object(json -> json.writeNumberField("acknowledged", mentions))
+        .withHeader(GATEWAY, gateway);
+  }
+
+  private static ProblemException overloaded() {
+    return ProblemException.overloaded(
+        "Mentions are coming faster than they can be resolved; send these again shortly."
+            + " Nothing was stored.");
+  }
+
+  private static ProblemException unknownOutcome() {
+    return ProblemException.unavailable(
+        "The ingest log did not confirm this request, and may or may not hold it;"
+            + " send it again, here or to another node.");
+  }
+
+  public CompletableFuture<ApiResponse> backlog(ApiRequest request) {
+    return epochs.readLatest(
+        snapshot ->
+            completedFuture(
+                ApiResponse.object(
+                    json -> {
+                      json.writeNumberField("epoch", snapshot.epoch());
+                      json.writeStringField("gateway", gateway);
+                      json.writeNumberField("waiting", waiting(snapshot));
+                    })));
+  }
+
+  /** How many of the mentions that came through this gateway the snapshot does not hold. */
+  public long waiting(Manifest snapshot) {
+    return appender.backlog(snapshot.cut());
+  }
+
+  public long weight() {
+    return backlog.weight(epochs.lastSeen().cut());
+  }
+
+  @Override
+  public void close() {
+    parsers.close();
+    appender.close();
+  }
+}

@@ -1,0 +1,180 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.EpochHealth;
+import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleSearchProgress;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What operators and their tools ask. */
+public final class OperationsEndpoints {
+  private static final int PATIENCE_SECONDS = 5;
+  private static final int METRICS_TIMEOUT_SECONDS = 1;
+  private static final int OUTAGE_TIMEOUT_SECONDS = 2;
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final IngestEndpoint ingest;
+  private final GatewayMetrics metrics;
+  private final BoundedThreadPool blocking;
+  private final ApiResponse openApi;
+
+  public OperationsEndpoints(
+      Deployment deployment,
+      SnapshotSelector epochs,
+      IngestEndpoint ingest,
+      GatewayMetrics metrics,
+      BoundedThreadPool blocking)
+      throws IOException {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.ingest = ingest;
+    this.metrics = metrics;
+    this.blocking = blocking;
+    try (InputStream file = OperationsEndpoints.class.getResourceAsStream("/openapi.json")) {
+      openApi = ApiResponse.of(ApiResponse.JSON, file.readAllBytes());
+    }
+  }
+
+  public CompletableFuture<ApiResponse> health(ApiRequest request) {
+    return completedFuture(saying("alive"));
+  }
+
+  public CompletableFuture<ApiResponse> readiness(ApiRequest request) {
+    deployment
+        .obstacle()
+        .ifPresent(
+            obstacle -> {
+              throw ProblemException.unavailable(obstacle);
+            });
+    return epochs.readLatest(
+        snapshot -> {
+          epochs.requireUpgraded(snapshot);
+          return completedFuture(saying("ready"));
+        });
+  }
+
+  public CompletableFuture<ApiResponse> openApi(ApiRequest request) {
+    return completedFuture(openApi);
+  }
+
+  public CompletableFuture<ApiResponse> status(ApiRequest request) {
+    return epochs
+        .readLatest(
+            snapshot ->
+                blocking
+                    .call(() -> status(snapshot, deployment.describe()))
+                    .orTimeout(PATIENCE_SECONDS, SECONDS))
+        .exceptionallyCompose(this::explainOutage);
+  }
+
+  private CompletableFuture<ApiResponse> explainOutage(Throwable failure) {
+    return blocking
+        .call(deployment::outage)
+        .completeOnTimeout(Optional.empty(), OUTAGE_TIMEOUT_SECONDS, SECONDS)
+        .exceptionally(unknown -> Optional.empty())
+        .thenCompose(
+            cause ->
+                failedFuture(
+                    cause.isPresent() ? ProblemException.unavailable(cause.get()) : failure));
+  }
+
+  /** The part of the status that is cheap enough for every feed to poll. */
+  public CompletableFuture<ApiResponse> epochStatus(ApiRequest request) {
+    return epochs.readLatest(
+        snapshot ->
+            blocking
+                .call(() -> epochHealth(snapshot))
+                .orTimeout(PATIENCE_SECONDS, SECONDS)
+                .thenApply(
+                    health -> ApiResponse.object(json -> json.writeObjectField("epochs", health))));
+  }
+
+  /** The other metrics are served even if the storage is out of reach. */
+  public CompletableFuture<ApiResponse> metrics(ApiRequest request) {
+    return blocking
+        .call(
+            () -> {
+              EpochPointer pointer = deployment.storage().pointer();
+              metrics.saw(pointer.attempts(), pointer.damage(), pointer.idleProgress());
+              return null;
+            })
+        .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
+        .handle((done, failure) -> metrics.scrape());
+  }
+
+  private EpochHealth epochHealth(Manifest snapshot) throws IOException {
+    return EpochHealth.of(deployment.storage().pointer().attempts(), snapshot);
+  }
+
+  private ApiResponse status(Manifest snapshot, Map<String, Object> description)
+      throws IOException {
+    EpochHealth health = epochHealth(snapshot);
+    var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
+    IdleSearchProgress idle = deployment.storage().pointer().idleProgress();
+    return ApiResponse.object(
+        json -> {
+          json.writeObjectFieldStart("snapshot");
+          SnapshotEndpoints.writeFigures(snapshot, json);
+          json.writeEndObject();
+          json.writeObjectField("epochs", health);
+          json.writeObjectField("lost", lost);
+          json.writeObjectFieldStart("idle_search");
+          json.writeBooleanField("converged", !idle.hasWork(snapshot.resolution()));
+          json.writeNumberField("pass", idle.pass());
+          json.writeNumberField("slices_done", idle.slice());
+          json.writeNumberField("slices", idle.slices());
+          json.writeNumberField("gain", idle.gain());
+          json.writeNumberField("epochs", idle.epochs());
+          json.writeEndObject();
+          json.writeNumberField("waiting", ingest.waiting(snapshot));
+          json.writeStringField("format", snapshot.provenance().format().label());
+          json.writeBooleanField("upgrading", snapshot.needsUpgrade());
+          ApiJson.writeAll(description, json);
+        });
+  }
+
+  public CompletableFuture<ApiResponse> refit(ApiRequest request) {
+    return askDistributor(EpochPointer::requestRefit);
+  }
+
+  public CompletableFuture<ApiResponse> retryQuarantine(ApiRequest request) {
+    return askDistributor(EpochPointer::requestRetry);
+  }
+
+  /** A durable request for the next epoch. */
+  private interface DurableRequest {
+    void store(EpochPointer pointer) throws IOException;
+  }
+
+  private CompletableFuture<ApiResponse> askDistributor(DurableRequest request) {
+    return blocking
+        .call(
+            () -> {
+              request.store(deployment.storage().pointer());
+              deployment.wake();
+              return saying("requested").withStatus(202);
+            })
+        .orTimeout(PATIENCE_SECONDS, SECONDS);
+  }
+
+  private static ApiResponse saying(String status) {
+    return ApiResponse.object(json -> json.writeStringField("status", status));
+  }
+}

@@ -1,0 +1,251 @@
+package coref.server.gateway.endpoints;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.query.SearchRequest;
+import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.EntityListing;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.index.EntityPreview;
+import coref.query.results.Conflict;
+import coref.query.results.PageCursor;
+import coref.query.results.ResolvedMention;
+import coref.query.results.ResultPage;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.AdmissionQueue;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.ResponseCache;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
+public final class QueryEndpoints {
+  static final int PAGE = 100;
+
+  /** The items to claim for a question that takes as long as a long page. */
+  static final int MANY = PAGE + 1;
+
+  /** Enough to fill the cores while shards are asked. More would only wait where nobody sees it. */
+  public static final int AT_ONCE = Math.min(64 * BoundedThreadPool.CORES, 256);
+
+  private static final int HITS = 10;
+  private static final int REMEMBERED_BYTES = 16 << 20;
+  private static final String ATTRIBUTE = "attr.";
+
+  /** Writes what was found as fields of the reply. */
+  interface ResultWriter<T> {
+    void write(T found, JsonGenerator json) throws IOException;
+  }
+
+  /** Asks for something that a snapshot may not hold. */
+  interface SnapshotQuery<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final ResponseCache remembered;
+  private final AtomicLong asked = new AtomicLong();
+
+  /** Long pages have a line of their own, so that they cannot keep the others waiting. */
+  private final AdmissionQueue longPages = new AdmissionQueue(32, Duration.ofSeconds(4));
+
+  private final AdmissionQueue others = new AdmissionQueue(AT_ONCE, Duration.ofSeconds(1));
+
+  public QueryEndpoints(Deployment deployment, SnapshotSelector epochs, GatewayMetrics metrics) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.remembered = new ResponseCache(REMEMBERED_BYTES, metrics::remembered);
+  }
+
+  public CompletableFuture<ApiResponse> mention(ApiRequest request) {
+    return answer(
+        request,
+        null,
+        1,
+        reader -> reader.mention(request.argument()),
+        QueryEndpoints::writeResolved);
+  }
+
+  public CompletableFuture<ApiResponse> entity(ApiRequest request) {
+    int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
+    PageCursor cursor = cursor(request);
+    SnapshotQuery<EntityListing> question =
+        reader -> reader.entity(request.argument(), limit, cursor);
+    return answer(request, cursor, limit, question, QueryEndpoints::writeListing);
+  }
+
+  public CompletableFuture<ApiResponse> search(ApiRequest request) {
+    SearchRequest query = query(request);
+    SnapshotQuery<List<SearchHit>> question =
+        reader -> reader.search(query).thenApply(Optional::of);
+    return answer(request, null, query.limit(), question, QueryEndpoints::writeHits);
+  }
+
+  public CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
+    int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
+    PageCursor cursor = cursor(request);
+    SnapshotQuery<ResultPage<Conflict>> question =
+        reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
+    return answer(request, cursor, limit, question, QueryEndpoints::writeConflicts);
+  }
+
+  /**
+   * Answers with up to so many items from the cursor's snapshot, or without one from the newest.
+   */
+  <T> CompletableFuture<ApiResponse> answer(
+      ApiRequest request,
+      PageCursor cursor,
+      int items,
+      SnapshotQuery<T> question,
+      ResultWriter<T> writer) {
+    SnapshotSelector.SnapshotHandler reading = reading(request, items, question, writer);
+    return cursor == null
+        ? epochs.readLatest(reading)
+        : epochs.readWholeAt(cursor.epoch(), reading);
+  }
+
+  <T> SnapshotSelector.SnapshotHandler reading(
+      ApiRequest request, int items, SnapshotQuery<T> question, ResultWriter<T> writer) {
+    AdmissionQueue turns = items > PAGE ? longPages : others;
+    String url = request.http().uri();
+    return snapshot ->
+        remembered.reply(
+            snapshot.epoch(),
+            url,
+            () -> turns.take(() -> ask(request, snapshot, question, writer)));
+  }
+
+  private <T> CompletableFuture<ApiResponse> ask(
+      ApiRequest request, Manifest snapshot, SnapshotQuery<T> question, ResultWriter<T> writer) {
+    if (request.http().response().closed()) {
+      throw ProblemException.unavailable("The client has hung up.");
+    }
+    long epoch = snapshot.epoch();
+    asked.incrementAndGet();
+    return question
+        .apply(reader(snapshot))
+        .thenApply(
+            found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
+  }
+
+  public long asked() {
+    return asked.get();
+  }
+
+  SnapshotReader reader(Manifest snapshot) {
+    epochs.requireUpgraded(snapshot);
+    return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
+  }
+
+  private static <T> ApiResponse reply(long epoch, T found, ResultWriter<T> writer) {
+    return ApiResponse.object(
+        json -> {
+          json.writeNumberField("epoch", epoch);
+          writer.write(found, json);
+        });
+  }
+
+  private static ApiResponse notFound(long epoch) {
+    String detail =
+        "Epoch %d has nothing with this id. What was just acknowledged appears within"
+            + " two epochs; /v1/search finds entities by name.";
+    return new ProblemException(404, detail.formatted(epoch)).member("epoch", epoch).toReply();
+  }
+
+  static PageCursor cursor(ApiRequest request) {
+    String text = request.parameter("cursor");
+    return text == null ? null : PageCursor.parse(text);
+  }
+
+  private static SearchRequest query(ApiRequest request) {
+    Map<String, String> attrs = new TreeMap<>();
+    request
+        .parameters()
+        .forEach(
+            (key, value) -> {
+              if (key.startsWith(ATTRIBUTE)) {
+                attrs.put(key.substring(ATTRIBUTE.length()), value);
+              }
+            });
+    String type = request.parameter("type");
+    return new SearchRequest(
+        request.parameter("name"),
+        type == null ? null : MentionJson.type(type),
+        attrs,
+        request.limit(HITS, SearchRequest.MAX_LIMIT),
+        request.flag("similar"));
+  }
+
+  private static void writeResolved(ResolvedMention resolved, JsonGenerator json)
+      throws IOException {
+    writeMention("mention", resolved.mention(), json);
+    json.writeStringField("entity", resolved.entity());
+  }
+
+  private static void writeListing(EntityListing listing, JsonGenerator json) throws IOException {
+    writeEntity(listing.entity(), json);
+    json.writeArrayFieldStart("mentions");
+    for (Mention mention : listing.mentions().items()) {
+      MentionJson.write(mention, json);
+    }
+    json.writeEndArray();
+    writeNext(listing.mentions(), json);
+  }
+
+  private static void writeHits(List<SearchHit> hits, JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("entities");
+    for (SearchHit hit : hits) {
+      json.writeStartObject();
+      writeEntity(hit.entity(), json);
+      json.writeNumberField("score", hit.score());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeConflicts(ResultPage<Conflict> page, JsonGenerator json)
+      throws IOException {
+    json.writeArrayFieldStart("conflicts");
+    for (Conflict conflict : page.items()) {
+      json.writeStartObject();
+      json.writeStringField("id", conflict.rejected().id());
+      json.writeNumberField("revision", conflict.rejected().revision());
+      writeMention("kept", conflict.kept(), json);
+      writeMention("rejected", conflict.rejected(), json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    writeNext(page, json);
+  }
+
+  private static void writeEntity(EntityPreview entity, JsonGenerator json) throws IOException {
+    json.writeStringField("id", entity.id());
+    json.writeStringField("type", entity.type().label());
+    json.writeStringField("name", entity.name());
+    json.writeNumberField("size", entity.size());
+    json.writeObjectField("attrs", entity.attrs());
+  }
+
+  private static void writeMention(String field, Mention mention, JsonGenerator json)
+      throws IOException {
+    json.writeFieldName(field);
+    MentionJson.write(mention, json);
+  }
+
+  static void writeNext(ResultPage<?> page, JsonGenerator json) throws IOException {
+    json.writeStringField("next", page.next() == null ? null : page.next().format());
+  }
+}

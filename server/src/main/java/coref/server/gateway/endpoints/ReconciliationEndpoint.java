@@ -1,0 +1,135 @@
+package coref.server.gateway.endpoints;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+
+import coref.model.comparison.FixedPoint;
+import coref.model.mentions.Mention;
+import coref.query.Reconciler;
+import coref.query.Reconciler.RankedMatch;
+import coref.query.Reconciler.ReconciliationRow;
+import coref.query.index.EntityPreview;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.server.gateway.http.RequestTarget;
+import coref.store.snapshot.Manifest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The Reconciliation Service API 0.2, which OpenRefine and its kin speak. */
+public record ReconciliationEndpoint(
+    SnapshotSelector epochs,
+    RequestBodyReceiver uploads,
+    QueryEndpoints queries,
+    ScoringExecutor scorers) {
+  public static final String PATH = "/v1/reconcile";
+
+  /** Its clients cannot send a header, so this parameter may hold the token instead. */
+  public static final String TOKEN = "token";
+
+  private static final int MOST_BYTES = 256 << 10;
+
+  /** A client takes a match without asking anyone, and a false one harms a real person. */
+  private static final double CERTAIN = 0.99;
+
+  private record TypeJson(String id, String name) {
+    static TypeJson of(Mention.Type type) {
+      return new TypeJson(type.label(), type == Mention.Type.PERSON ? "Person" : "Company");
+    }
+  }
+
+  private record FeatureJson(String id, double value) {}
+
+  private record CandidateJson(
+      String id,
+      String name,
+      String description,
+      List<TypeJson> type,
+      double score,
+      boolean match,
+      List<FeatureJson> features) {}
+
+  public CompletableFuture<ApiResponse> get(ApiRequest request) {
+    String batch = request.parameter("queries");
+    return (batch == null ? completedFuture(manifest(request)) : answer(batch))
+        .thenApply(ReconciliationEndpoint::forAnyOrigin);
+  }
+
+  public CompletableFuture<ApiResponse> post(ApiRequest request) {
+    return uploads
+        .receiveSmall(request.http(), MOST_BYTES)
+        .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
+        .thenCompose(form -> answer(form.getOrDefault("queries", request.parameter("queries"))))
+        .thenApply(ReconciliationEndpoint::forAnyOrigin);
+  }
+
+  /** The specification demands it. A page of another origin still needs a token. */
+  private static ApiResponse forAnyOrigin(ApiResponse reply) {
+    return reply.withHeader("Access-Control-Allow-Origin", "*");
+  }
+
+  private static ApiResponse manifest(ApiRequest request) {
+    String origin = request.http().scheme() + "://" + request.http().getHeader("Host");
+    Map<String, Object> manifest = new LinkedHashMap<>();
+    manifest.put("versions", List.of("0.2"));
+    manifest.put("name", "coref");
+    manifest.put("identifierSpace", origin + "/v1/entities/");
+    manifest.put("schemaSpace", origin + "/openapi.json");
+    manifest.put("defaultTypes", Stream.of(Mention.Type.values()).map(TypeJson::of).toList());
+    manifest.put("view", Map.of("url", origin + "/#/entity?id={{id}}"));
+    manifest.put("authentication", Map.of("type", "apiKey", "in", "query", "name", TOKEN));
+    manifest.put("batchSize", ReconciliationQueryParser.MOST_QUERIES);
+    return ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(manifest));
+  }
+
+  /** One row after another, so that a batch takes no more memory than an explanation. */
+  private CompletableFuture<ApiResponse> answer(String batch) {
+    Map<String, ReconciliationRow> rows = ReconciliationQueryParser.parse(batch);
+    return epochs.readLatest(
+        snapshot -> {
+          Map<String, Object> results = new LinkedHashMap<>();
+          CompletableFuture<Void> done = completedFuture(null);
+          for (String key : rows.keySet()) {
+            done =
+                done.thenCompose(before -> candidates(rows.get(key), snapshot))
+                    .thenApply(found -> found.stream().map(ReconciliationEndpoint::result).toList())
+                    .thenAccept(found -> results.put(key, Map.of("result", found)));
+          }
+          return done.thenApply(all -> ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(results)));
+        });
+  }
+
+  private CompletableFuture<List<RankedMatch>> candidates(
+      ReconciliationRow row, Manifest snapshot) {
+    return snapshot.resolution().mentions() == 0
+        ? completedFuture(List.of())
+        : scorers.with(
+            snapshot, scorer -> new Reconciler(queries.reader(snapshot), scorer).candidates(row));
+  }
+
+  private static CandidateJson result(RankedMatch candidate) {
+    EntityPreview entity = candidate.fit().entity();
+    String mentions = entity.size() + (entity.size() == 1 ? " mention" : " mentions");
+    if (candidate.fit().estimated()) {
+      mentions += ", scored by a sample";
+    }
+    return new CandidateJson(
+        entity.id(),
+        entity.name(),
+        Stream.concat(entity.attrs().values().stream(), Stream.of(mentions)).collect(joining("; ")),
+        List.of(TypeJson.of(entity.type())),
+        Math.round(10_000 * candidate.chance()) / 100.0,
+        candidate.chance() >= CERTAIN && !candidate.fit().estimated(),
+        candidate.fit().terms().entrySet().stream()
+            .filter(term -> term.getValue() != 0)
+            .map(term -> new FeatureJson(term.getKey(), (double) term.getValue() / FixedPoint.NAT))
+            .toList());
+  }
+}

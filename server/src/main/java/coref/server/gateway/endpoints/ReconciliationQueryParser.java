@@ -1,0 +1,80 @@
+package coref.server.gateway.endpoints;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.query.Reconciler;
+import coref.query.Reconciler.ReconciliationRow;
+import coref.server.gateway.http.ProblemException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Reads a batch of queries of the Reconciliation Service API. */
+final class ReconciliationQueryParser {
+  static final int MOST_QUERIES = 50;
+
+  private static final int LIMIT = 5;
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private ReconciliationQueryParser() {}
+
+  /** By the keys that the client gave them. The text may be null. */
+  static Map<String, ReconciliationRow> parse(String text) {
+    JsonNode batch;
+    try {
+      batch = JSON.readTree(text == null ? "" : text);
+    } catch (JacksonException e) {
+      throw notABatch();
+    }
+    if (!batch.isObject() || !batch.valueStream().allMatch(JsonNode::isObject)) {
+      throw notABatch();
+    }
+    if (batch.size() > MOST_QUERIES) {
+      throw new ProblemException(
+          413, "The batch has %d queries; send %d at most.".formatted(batch.size(), MOST_QUERIES));
+    }
+    Map<String, ReconciliationRow> rows = new LinkedHashMap<>();
+    batch.forEachEntry((key, query) -> rows.put(key, row(query)));
+    return rows;
+  }
+
+  private static ReconciliationRow row(JsonNode query) {
+    Map<String, String> attrs = new TreeMap<>();
+    for (JsonNode property : query.path("properties")) {
+      oneOrMore(property.path("v"))
+          .map(value -> value.isObject() ? value.path("name").asText("") : value.asText(""))
+          .filter(value -> !value.isBlank())
+          .forEach(
+              value -> attrs.merge(property.path("pid").asText(), value, (a, b) -> a + ";" + b));
+    }
+    int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MOST_CANDIDATES));
+    return new ReconciliationRow(
+        types(query.path("type")), query.path("query").asText(""), attrs, limit);
+  }
+
+  /** A type that is not ours has no entities. */
+  private static List<Mention.Type> types(JsonNode wanted) {
+    List<String> ids =
+        oneOrMore(wanted).map(id -> id.asText("")).filter(id -> !id.isEmpty()).toList();
+    return Stream.of(Mention.Type.values())
+        .filter(type -> ids.isEmpty() || ids.contains(type.label()))
+        .toList();
+  }
+
+  private static Stream<JsonNode> oneOrMore(JsonNode json) {
+    return json.isArray() ? json.valueStream() : Stream.of(json);
+  }
+
+  private static BadInputException notABatch() {
+    return new BadInputException(
+        "\"queries\" is not a JSON object of queries; expected a parameter or a form field such as"
+            + " queries={\"q0\":{\"query\":\"Maria Okafor\"}}");
+  }
+}

@@ -1,0 +1,50 @@
+package coref.server.gateway.endpoints;
+
+import coref.query.EntitySummaryCache;
+import coref.query.MentionScorer;
+import coref.query.SnapshotReader;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.AdmissionQueue;
+import coref.store.BlobStore;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.BlobModelStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the questions that need the model. A giant's summary takes time and memory to unpack, so
+ * they wait in a line of their own, and give way to the other queries.
+ */
+public final class ScoringExecutor implements AutoCloseable {
+  private static final int AT_ONCE = 4;
+
+  private final BlobStore blobs;
+  private final QueryEndpoints queries;
+  private final AdmissionQueue turns = new AdmissionQueue(AT_ONCE, Duration.ofSeconds(4));
+  private final BoundedThreadPool pool =
+      BoundedThreadPool.yielding("scorer", Math.min(BoundedThreadPool.CORES, AT_ONCE));
+  private final EntitySummaryCache sums = new EntitySummaryCache(pool::execute);
+
+  public ScoringExecutor(BlobStore blobs, QueryEndpoints queries) {
+    this.blobs = blobs;
+    this.queries = queries;
+  }
+
+  /** The snapshot has to have a model, which it does once it has a mention. */
+  <T> CompletableFuture<T> with(
+      Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
+    SnapshotReader reader = queries.reader(snapshot);
+    String address = snapshot.resolution().model().address();
+    return turns.take(
+        () ->
+            pool.call(() -> BlobModelStore.load(blobs, address))
+                .thenApply(model -> reader.scorer(model, sums))
+                .thenCompose(work));
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

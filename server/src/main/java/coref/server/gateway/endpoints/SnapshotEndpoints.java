@@ -1,0 +1,163 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.inference.schema.ResolutionState;
+import coref.model.mentions.BadInputException;
+import coref.query.SnapshotReader;
+import coref.query.results.HandleRange;
+import coref.query.results.LineChunk;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.Route;
+import coref.store.export.ExportFile;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.BlobModelStore;
+import io.vertx.core.http.HttpVersion;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+
+/** A snapshot as a whole: its figures, its model, and its contents as streams. */
+public final class SnapshotEndpoints {
+  /** Each holds a chunk in memory while its reader takes its time. */
+  private static final int MOST_STREAMS = 64;
+
+  private static final String NDJSON = "application/x-ndjson";
+
+  private interface ChunkSupplier
+      extends BiFunction<SnapshotReader, HandleRange, CompletableFuture<LineChunk>> {}
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final BoundedThreadPool blocking;
+  private final Semaphore streams = new Semaphore(MOST_STREAMS);
+
+  public SnapshotEndpoints(
+      Deployment deployment, SnapshotSelector epochs, BoundedThreadPool blocking) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.blocking = blocking;
+  }
+
+  public CompletableFuture<ApiResponse> describe(ApiRequest request) {
+    return read(
+        request,
+        snapshot ->
+            completedFuture(
+                ApiResponse.object(
+                    json -> {
+                      writeFigures(snapshot, json);
+                      json.writeObjectField("report", snapshot.report());
+                    })));
+  }
+
+  static void writeFigures(Manifest snapshot, JsonGenerator json) throws IOException {
+    ResolutionState resolution = snapshot.resolution();
+    json.writeNumberField("epoch", snapshot.epoch());
+    json.writeNumberField("mentions", resolution.mentions());
+    json.writeNumberField("entities", resolution.entities());
+    json.writeNumberField("score", resolution.score());
+    json.writeStringField(
+        "model", resolution.model() == null ? null : resolution.model().version());
+    json.writeBooleanField("settled", resolution.settled());
+    json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
+    json.writeNumberField("conflicts", resolution.conflicts());
+    json.writeNumberField("decisions", resolution.decisions());
+    json.writeNumberField("contradicted", resolution.contradicted());
+    json.writeNumberField("quarantined", resolution.quarantine().mentions());
+    json.writeBooleanField("refitting", resolution.refit() != null);
+    json.writeNumberField("shards", snapshot.sharding().shards());
+  }
+
+  public CompletableFuture<ApiResponse> model(ApiRequest request) {
+    return read(
+        request,
+        snapshot -> {
+          ResolutionState.ModelRef model = snapshot.resolution().model();
+          return blocking
+              .call(() -> model == null ? new byte[0] : load(model))
+              .thenApply(bytes -> ApiResponse.of("application/octet-stream", bytes));
+        });
+  }
+
+  private byte[] load(ResolutionState.ModelRef model) throws IOException {
+    return BlobModelStore.bytesOf(deployment.storage().blobs(), model.address());
+  }
+
+  /** Streams one kind of an export's files, other than the decisions. */
+  public Route.Endpoint lines(ExportFile kind) {
+    String type = kind.isJson() ? NDJSON : "text/tab-separated-values; charset=utf-8";
+    return request ->
+        stream(request, type, slice(request), (reader, rest) -> reader.lines(kind, rest));
+  }
+
+  public CompletableFuture<ApiResponse> decisions(ApiRequest request) {
+    HandleRange mentions = slice(request);
+    return stream(
+        request,
+        NDJSON,
+        HandleRange.ALL,
+        (reader, rest) -> reader.decisions().lines(mentions, rest));
+  }
+
+  private static HandleRange slice(ApiRequest request) {
+    if ((request.parameter("part") == null) != (request.parameter("parts") == null)) {
+      throw new BadInputException("\"part\" and \"parts\" go together; give both, or neither");
+    }
+    return HandleRange.of(request.integer("part", 0), request.integer("parts", 1));
+  }
+
+  private CompletableFuture<ApiResponse> stream(
+      ApiRequest request, String type, HandleRange slice, ChunkSupplier chunks) {
+    if (request.http().version() == HttpVersion.HTTP_1_0) {
+      throw new ProblemException(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
+    }
+    if (!streams.tryAcquire()) {
+      throw ProblemException.overloaded(
+          "Too many streams are open here; try again, or ask another node.");
+    }
+    request.finished().onComplete(status -> streams.release());
+    return read(
+        request,
+        snapshot ->
+            part(
+                type,
+                chunks,
+                new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true)),
+                slice));
+  }
+
+  private static CompletableFuture<ApiResponse> part(
+      String type, ChunkSupplier chunks, SnapshotReader reader, HandleRange slice) {
+    return chunks
+        .apply(reader, slice)
+        .thenApply(
+            chunk -> {
+              ApiResponse part = ApiResponse.of(type, chunk.lines());
+              return chunk.rest() == null
+                  ? part
+                  : part.followedBy(() -> part(type, chunks, reader, chunk.rest()));
+            });
+  }
+
+  private CompletableFuture<ApiResponse> read(
+      ApiRequest request, SnapshotSelector.SnapshotHandler reading) {
+    String epoch = request.argument();
+    if (epoch.equals("latest")) {
+      return epochs.readLatest(reading);
+    }
+    if (!epoch.matches("[0-9]{1,18}")) {
+      throw new BadInputException(
+          "The epoch is \"" + epoch + "\"; expected a number from 0 on, or \"latest\"");
+    }
+    return epochs.readAt(Long.parseLong(epoch), reading);
+  }
+}

@@ -1,0 +1,131 @@
+package coref.server.gateway.endpoints;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.LineReader;
+import coref.model.mentions.Mention;
+import coref.server.gateway.http.ProblemException;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import coref.store.log.NamePartitioner;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The mentions of a request whose every line is good, ready for the log.
+ *
+ * @param appends each is one batch, or one for each partition by name
+ * @param bulk whether it is part of a bulk load
+ */
+record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
+  /** The size of an ordinary mention. A bulk load reserves less disk, so it counts more closely. */
+  private static final int ORDINARY_BYTES = 512;
+
+  private static final int ORDINARY_BYTES_IN_BULK = 256;
+
+  /** The partitions of so many bytes are appended together. */
+  private static final int PARTITIONED_BYTES = 2 << 20;
+
+  private static final int MOST_ERRORS = 100;
+
+  /** Parsed mentions are several times the size of their lines, so few are held at once. */
+  private static final int MENTIONS_HELD = 2000;
+
+  /**
+   * A revision may be this plus the newest epoch's number. The epoch that publishes a mention thus
+   * makes room for a higher revision, whereas the highest under a fixed limit could never be
+   * corrected. Nanosecond timestamps stay below this until the year 2116.
+   */
+  private static final long BASE_MAX_REVISION = 1L << 62;
+
+  private record LineError(long line, String detail) {}
+
+  /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
+  static ValidatedMentions parse(InputStream body, long newestEpoch, boolean bulk)
+      throws IOException {
+    List<List<LogEntry>> appends = new ArrayList<>();
+    NamePartitioner byName = new NamePartitioner();
+    List<Mention> mentions = new ArrayList<>();
+    List<LineError> errors = new ArrayList<>();
+    LineReader lines = new LineReader(body);
+    while (errors.size() < MOST_ERRORS && advance(lines, errors)) {
+      try {
+        Mention mention = checkRevision(lines.mention(), BASE_MAX_REVISION + newestEpoch);
+        if (bulk) {
+          byName.add(mention);
+        } else {
+          mentions.add(mention);
+        }
+      } catch (BadInputException e) {
+        errors.add(new LineError(lines.number(), e.getMessage()));
+      }
+      if (mentions.size() == MENTIONS_HELD) {
+        LogEntry.of(mentions).forEach(batch -> appends.add(List.of(batch)));
+        mentions.clear();
+      }
+      if (byName.bytes() >= PARTITIONED_BYTES) {
+        appends.add(byName.take());
+      }
+    }
+    if (!errors.isEmpty()) {
+      throw refusal(errors);
+    }
+    LogEntry.of(mentions).forEach(batch -> appends.add(List.of(batch)));
+    if (byName.bytes() > 0) {
+      appends.add(byName.take());
+    }
+    return new ValidatedMentions(appends, bulk);
+  }
+
+  static ValidatedMentions of(LogEntry ruling) {
+    return new ValidatedMentions(List.of(List.of(ruling)), false);
+  }
+
+  private static Mention checkRevision(Mention mention, long max) {
+    if (mention.revision() > max) {
+      throw new BadInputException(
+          "\"revision\" is %d, which leaves no room to correct it; expected %d or less"
+              .formatted(mention.revision(), max));
+    }
+    return mention;
+  }
+
+  private static boolean advance(LineReader lines, List<LineError> errors) throws IOException {
+    try {
+      return lines.next();
+    } catch (BadInputException e) {
+      errors.add(new LineError(lines.number(), e.getMessage()));
+      return false;
+    }
+  }
+
+  private static ProblemException refusal(List<LineError> errors) {
+    LineError first = errors.get(0);
+    String others = errors.size() == 1 ? "" : " \"errors\" lists more bad lines.";
+    return new ProblemException(
+            400, "line %d: %s.%s Nothing was stored.".formatted(first.line, first.detail, others))
+        .member("errors", errors);
+  }
+
+  long mentions() {
+    return appends.stream().flatMap(List::stream).mapToLong(LogEntry::mentions).sum();
+  }
+
+  /** As how many ordinary mentions it counts in the {@link IngestBacklog}. */
+  long weight() {
+    long bytes = appends.stream().flatMap(List::stream).mapToLong(one -> one.bytes().length).sum();
+    long weight = Math.max(mentions(), bytes / (bulk ? ORDINARY_BYTES_IN_BULK : ORDINARY_BYTES));
+    // Mentions that were too few to partition have their entities written again in every pass.
+    return bulk && appends.stream().allMatch(batches -> batches.size() == 1) ? 2 * weight : weight;
+  }
+
+  /** Completes when all of it is durable. */
+  CompletableFuture<Void> appendTo(IngestLog.Appender log) {
+    return CompletableFuture.allOf(
+        appends.stream()
+            .map(all -> all.size() == 1 ? log.append(all.get(0)) : log.appendPartitions(all))
+            .toArray(CompletableFuture[]::new));
+  }
+}

@@ -1,0 +1,52 @@
+package coref.server.gateway.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+
+/** Writes the API's JSON. A record's components become fields in snake case. */
+public final class ApiJson {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  /** Writes the fields of an object, without its braces. */
+  public interface FieldWriter {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  private ApiJson() {}
+
+  static byte[] object(FieldWriter fields) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
+    try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static void writeAll(Map<String, ?> fields, JsonGenerator json) throws IOException {
+    for (Map.Entry<String, ?> field : fields.entrySet()) {
+      json.writeObjectField(field.getKey(), field.getValue());
+    }
+  }
+
+  public static void writeAll(JsonNode object, JsonGenerator json) throws IOException {
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      json.writeObjectField(field.getKey(), field.getValue());
+    }
+  }
+
+  public static byte[] bytes(Map<String, ?> fields) {
+    return object(json -> writeAll(fields, json));
+  }
+}

@@ -1,0 +1,48 @@
+package coref.server.gateway.http;
+
+import coref.model.mentions.BadInputException;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.Map;
+
+/**
+ * A request as an endpoint sees it.
+ *
+ * @param argument the segment of the path that stands where the route has braces
+ * @param parameters those of the query that have a value
+ * @param finished completes once the reply is sent, or given up
+ */
+public record ApiRequest(
+    HttpServerRequest http, String argument, Map<String, String> parameters, Future<?> finished) {
+  /** The parameter, or null. */
+  public String parameter(String name) {
+    return parameters.get(name);
+  }
+
+  public int integer(String name, int otherwise) {
+    String text = parameter(name);
+    try {
+      return text == null ? otherwise : Integer.parseInt(text);
+    } catch (NumberFormatException e) {
+      throw new BadInputException(
+          "\"%s\" is \"%s\"; expected a whole number".formatted(name, text));
+    }
+  }
+
+  public boolean flag(String name) {
+    String text = parameters.getOrDefault(name, "false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new BadInputException("\"%s\" is \"%s\"; expected true or false".formatted(name, text));
+    }
+    return text.equals("true");
+  }
+
+  /** How many items to give. Asking for more than the most is no error. */
+  public int limit(int otherwise, int most) {
+    int limit = integer("limit", otherwise);
+    if (limit < 1) {
+      throw new BadInputException("\"limit\" is " + limit + "; expected 1 to " + most);
+    }
+    return Math.min(limit, most);
+  }
+}

@@ -1,0 +1,41 @@
+package coref.server.gateway.http;
+
+import coref.model.mentions.BadInputException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Where a gateway listens.
+ *
+ * @param port 0 for any that is free
+ * @param certificate a PEM file with the chain for TLS, or null for plain HTTP
+ * @param key a PEM file with its private key, or null
+ */
+public record ListenAddress(String host, int port, Path certificate, Path key) {
+  public ListenAddress {
+    if (port < 0 || port > 65535) {
+      throw new BadInputException("The port is " + port + "; expected 0 to 65535.");
+    }
+    if ((certificate == null) != (key == null)) {
+      throw new BadInputException("TLS needs both tls-cert and tls-key; give both, or neither.");
+    }
+    for (Path file : new Path[] {certificate, key}) {
+      if (file != null && !Files.isReadable(file)) {
+        throw new BadInputException(file + ": no such file, or not readable; check the path");
+      }
+    }
+  }
+
+  /** Plain HTTP on any free port of this machine alone. */
+  public static ListenAddress loopback() {
+    return new ListenAddress("127.0.0.1", 0, null, null);
+  }
+
+  public String scheme() {
+    return tls() ? "https" : "http";
+  }
+
+  public boolean tls() {
+    return certificate != null;
+  }
+}

@@ -1,0 +1,174 @@
+package coref.server.gateway.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Enumeration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Receives request bodies in bounded memory. A body is charged for the bytes that have come, not
+ * for those it announced, and when memory runs out a slow sender loses its place before a quick one
+ * does. A refused body is still read and thrown away, since many clients would not see the reply
+ * otherwise. Used on the event loop only.
+ */
+public final class RequestBodyReceiver {
+  private static final Duration SLOW = Duration.ofSeconds(2);
+  private static final int PIECE_BYTES = 32 << 10;
+
+  private final GatewayLimits limits;
+  private final Set<Upload> arriving = new LinkedHashSet<>();
+  private long held;
+
+  public RequestBodyReceiver(GatewayLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Succeeds with the whole body, which the caller has to release. */
+  public Future<Upload> receive(HttpServerRequest request) {
+    return receive(request, limits.requestBytes());
+  }
+
+  /** The whole of a body that is short enough to be read on the event loop. */
+  public CompletableFuture<byte[]> receiveSmall(HttpServerRequest request, int most) {
+    return receive(request, most).map(Upload::drain).toCompletionStage().toCompletableFuture();
+  }
+
+  private Future<Upload> receive(HttpServerRequest request, long most) {
+    String length = request.getHeader("Content-Length");
+    if (length != null && Long.parseLong(length) > most) {
+      throw tooLarge(most);
+    }
+    String encoding = request.getHeader("Content-Encoding");
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+      throw new ProblemException(415, "The body is encoded; send it as it is. Nothing was stored.");
+    }
+    Upload upload = new Upload(most);
+    arriving.add(upload);
+    request.handler(upload::add);
+    request.endHandler(end -> upload.complete());
+    request.exceptionHandler(
+        failure ->
+            upload.refuse(new ProblemException(400, "The body broke off. Nothing was stored.")));
+    if ("100-continue".equalsIgnoreCase(request.getHeader("Expect"))) {
+      request.response().writeContinue();
+    }
+    return upload.received.future();
+  }
+
+  public void refuseOverdue() {
+    for (Upload upload : List.copyOf(arriving)) {
+      if (upload.isOlderThan(limits.patience())) {
+        upload.refuse(
+            new ProblemException(408, "The body took too long; send less. Nothing was stored."));
+      }
+    }
+  }
+
+  private static ProblemException tooLarge(long most) {
+    return new ProblemException(
+        413,
+        "The body is over %d bytes; send it in several requests. Nothing was stored."
+            .formatted(most));
+  }
+
+  private void makeRoom(Upload growing) {
+    while (held > limits.bytesInFlight() && arriving.contains(growing)) {
+      Upload oldest = arriving.iterator().next();
+      (oldest.isOlderThan(SLOW) ? oldest : growing)
+          .refuse(
+              ProblemException.overloaded(
+                  "Too many bytes are on their way in; send this again shortly. Nothing was stored."));
+    }
+  }
+
+  /** One body. */
+  public final class Upload {
+    private final long began = System.nanoTime();
+    private final Promise<Upload> received = Promise.promise();
+    private final Deque<byte[]> pieces = new ArrayDeque<>();
+    private Buffer last = Buffer.buffer();
+    private final long most;
+    private long bytes;
+
+    private Upload(long most) {
+      this.most = most;
+    }
+
+    private void add(Buffer more) {
+      if (!arriving.contains(this)) {
+        return;
+      }
+      // Bytes that come one by one must not cost an array each.
+      if (last.appendBuffer(more).length() >= PIECE_BYTES) {
+        pieces.add(last.getBytes());
+        last = Buffer.buffer();
+      }
+      bytes += more.length();
+      held += more.length();
+      if (bytes > most) {
+        refuse(tooLarge(most));
+      }
+      makeRoom(this);
+    }
+
+    private void complete() {
+      if (arriving.remove(this)) {
+        pieces.add(last.getBytes());
+        received.complete(this);
+      }
+    }
+
+    private void refuse(ProblemException problem) {
+      if (arriving.remove(this)) {
+        release();
+        received.fail(problem);
+      }
+    }
+
+    private boolean isOlderThan(Duration age) {
+      return System.nanoTime() - began > age.toNanos();
+    }
+
+    /** The body, which can be read once, on any thread, and is let go of as it is read. */
+    @SuppressWarnings("JdkObsolete")
+    public // SequenceInputStream takes nothing else.
+    InputStream read() {
+      return new SequenceInputStream(
+          new Enumeration<InputStream>() {
+            @Override
+            public boolean hasMoreElements() {
+              return !pieces.isEmpty();
+            }
+
+            @Override
+            public InputStream nextElement() {
+              return new ByteArrayInputStream(pieces.remove());
+            }
+          });
+    }
+
+    private byte[] drain() {
+      Buffer all = Buffer.buffer();
+      pieces.forEach(all::appendBytes);
+      release();
+      return all.getBytes();
+    }
+
+    public void release() {
+      held -= bytes;
+      bytes = 0;
+      pieces.clear();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package coref.server.node;
+
+import coref.cluster.process.ThreadPriority;
+import coref.server.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.function.Consumer;
+
+/**
+ * Lets the gateway's loop go before all else on its node, for up to half of a core. As an equal it
+ * would starve among the threads of processes that start, and could not even refuse in time. Beyond
+ * half it is an equal again, so that no flood of queries can starve the node's voter or its epochs.
+ */
+final class EventLoopPriority {
+  private static final long PERIOD_MILLIS = 250;
+
+  private final Consumer<ThreadPriority> thread;
+
+  private long usedByThen;
+  private long lookedAt;
+  private ThreadPriority current;
+
+  EventLoopPriority(Consumer<ThreadPriority> thread, long now, long cpuNanos) {
+    this.thread = thread;
+    lookedAt = now;
+    usedByThen = cpuNanos;
+  }
+
+  static void grant(EventLoop loop) {
+    ThreadPriority.SERVER.applyToQuickCompilerAndCollector();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    loop.execute(
+        () -> {
+          var way =
+              new EventLoopPriority(
+                  ThreadPriority::applyToThisThread,
+                  System.nanoTime(),
+                  threads.getCurrentThreadCpuTime());
+          Runnable look = () -> way.look(System.nanoTime(), threads.getCurrentThreadCpuTime());
+          loop.vertx().setPeriodic(0, PERIOD_MILLIS, timer -> look.run());
+        });
+  }
+
+  void look(long now, long cpuNanos) {
+    ThreadPriority due =
+        cpuNanos - usedByThen <= (now - lookedAt) / 2 ? ThreadPriority.SERVER : ThreadPriority.NONE;
+    lookedAt = now;
+    usedByThen = cpuNanos;
+    if (due != current) {
+      current = due;
+      thread.accept(due);
+    }
+  }
+}

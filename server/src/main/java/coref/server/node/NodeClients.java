@@ -1,0 +1,58 @@
+package coref.server.node;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodePort;
+import coref.cluster.placement.SegmentLoadClient;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.model.codec.ByteWriter;
+import coref.server.EventLoop;
+import coref.server.rpc.RpcClient;
+import coref.server.rpc.RpcMethod;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
+ */
+public final class NodeClients implements SegmentLoadClient {
+  private final RpcClient peers;
+  private final Supplier<ClusterMembers> members;
+
+  public NodeClients(EventLoop loop, ClusterSecret secret, Supplier<ClusterMembers> members) {
+    this.peers = new RpcClient(loop, secret);
+    this.members = members;
+  }
+
+  @Override
+  public CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest) {
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(
+                shard -> {
+                  ByteWriter segments = new ByteWriter();
+                  Segment.write(manifest.segments().get(shard), segments);
+                  return call(node, RpcMethod.LOAD, segments.toBytes());
+                })
+            .toArray(CompletableFuture[]::new));
+  }
+
+  CompletableFuture<byte[]> call(String node, RpcMethod call, byte[] payload) {
+    Optional<ClusterMember> member = members.get().get(node);
+    if (member.isEmpty()) {
+      return failedFuture(new IOException(node + " is not a member of the cluster"));
+    }
+    var address = member.get().address();
+    return peers.call(
+        new RpcClient.PeerAddress(address.host(), address.port(NodePort.SHARD_SERVER)),
+        call,
+        payload);
+  }
+}

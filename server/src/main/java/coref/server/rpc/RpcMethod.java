@@ -1,0 +1,26 @@
+package coref.server.rpc;
+
+/** What a peer can be asked. */
+public enum RpcMethod {
+  /** Answered by the event loop, so that a slow call can be told from a dead peer. */
+  PING(0),
+  READ(1),
+  LOAD(2),
+  BACKLOG(3);
+
+  /** What stands for it on the wire. */
+  final int code;
+
+  RpcMethod(int code) {
+    this.code = code;
+  }
+
+  static RpcMethod of(int code) {
+    for (RpcMethod call : values()) {
+      if (call.code == code) {
+        return call;
+      }
+    }
+    throw new IllegalArgumentException("no call has the code " + code + "; upgrade this node");
+  }
+}

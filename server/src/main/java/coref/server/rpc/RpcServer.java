@@ -1,0 +1,86 @@
+package coref.server.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.config.ClusterSecret;
+import coref.server.BusyException;
+import coref.server.EventLoop;
+import coref.server.rpc.RpcConnection.Frame;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Answers the calls of other nodes. */
+public final class RpcServer {
+  private static final long HANDSHAKE_MILLIS = 5000;
+
+  /** A peer that vanished without a word is let go of after this long. */
+  private static final int IDLE_SECONDS = 600;
+
+  /** Called on the event loop. While it blocks, this node is silent to all its peers. */
+  public interface RpcHandler {
+    CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload);
+  }
+
+  private final EventLoop loop;
+  private final ClusterSecret secret;
+  private final RpcHandler service;
+
+  public RpcServer(EventLoop loop, ClusterSecret secret, RpcHandler service) {
+    this.loop = loop;
+    this.secret = secret;
+    this.service = service;
+  }
+
+  /** Serves until the loop is closed, and returns the port. */
+  public int listen(InetSocketAddress address) throws IOException {
+    return loop.listen(
+            address.toString(),
+            vertx ->
+                vertx
+                    .createNetServer(new NetServerOptions().setIdleTimeout(IDLE_SECONDS))
+                    .connectHandler(this::accept)
+                    .listen(address.getPort(), address.getHostString()))
+        .actualPort();
+  }
+
+  private void accept(NetSocket socket) {
+    long timer = loop.vertx().setTimer(HANDSHAKE_MILLIS, late -> socket.close());
+    RpcConnection wire = new RpcConnection(loop, socket, secret);
+    wire.awaitGreeting(
+        () -> {
+          loop.vertx().cancelTimer(timer);
+          wire.receive(call -> answer(call, wire));
+        });
+  }
+
+  private void answer(Frame call, RpcConnection wire) {
+    try {
+      RpcMethod kind = RpcMethod.of(call.code());
+      if (kind == RpcMethod.PING) {
+        wire.send(reply(call, new byte[0], null));
+        return;
+      }
+      var unused =
+          service
+              .answer(kind, call.payload())
+              .whenComplete((payload, failure) -> wire.send(reply(call, payload, failure)));
+    } catch (RuntimeException e) {
+      wire.send(reply(call, null, e));
+    }
+  }
+
+  private static Frame reply(Frame call, byte[] payload, Throwable failure) {
+    if (failure == null) {
+      return new Frame(call.id(), RpcConnection.DONE, payload);
+    }
+    if (BusyException.is(failure)) {
+      return new Frame(call.id(), RpcConnection.BUSY, new byte[0]);
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return new Frame(call.id(), RpcConnection.FAILED, cause.toString().getBytes(UTF_8));
+  }
+}

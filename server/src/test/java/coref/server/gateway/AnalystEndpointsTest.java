@@ -1,0 +1,360 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.GatewayFixture.TOKENS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.Decision;
+import coref.model.Decision.Kind;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.factors.ConstraintFactor;
+import coref.model.mentions.MentionJson;
+import coref.server.client.ExportClient;
+import coref.server.gateway.GatewayFixture.TestResponse;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.TokenRole;
+import coref.store.export.ExportVerifier;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Decisions, explanations, the feed of changes and reconciliation, as a client meets them. */
+class AnalystEndpointsTest {
+  /**
+   * Mention i is of person i % PEOPLE, but those from {@code 3 * PEOPLE} on are all of person 0.
+   */
+  private static final int PEOPLE = 40;
+
+  private static final int MENTIONS = 3 * PEOPLE + 60;
+
+  @TempDir Path folder;
+  private GatewayFixture rig;
+
+  @BeforeEach
+  void start() throws Exception {
+    rig = new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT);
+    rig.resolve(
+        IntStream.range(0, MENTIONS)
+                .mapToObj(i -> mention("m" + i, i < 3 * PEOPLE ? i % PEOPLE : 0, 0))
+                .collect(joining())
+            + "{\"id\":\"firm\",\"type\":\"company\",\"name\":\"Apex Ltd\"}\n");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  /** People 1 and 2 are namesakes. */
+  private static String mention(String id, int person, int revision) {
+    return """
+    {"id":"%s","type":"person","name":"%s","revision":%d,\
+    "attrs":{"identifier":"%d","birth_date":"19%d-0%d-14"}}
+    """
+        .formatted(
+            id,
+            nameOf(person == 2 ? 1 : person),
+            revision,
+            40_417_735 + 1_234_567 * person,
+            40 + person,
+            1 + person % 9);
+  }
+
+  private static String nameOf(int person) {
+    List<String> syllables = List.of("ka", "mil", "ros", "ton", "ber", "dun", "wex");
+    String word = syllables.get(person % 7) + syllables.get(person / 7);
+    return word + "ia " + syllables.get(person / 7) + word + "sen";
+  }
+
+  private TestResponse decide(String body) throws Exception {
+    return GatewayFixture.send(
+        rig.request("/v1/decisions", TOKENS.of(TokenRole.WRITE))
+            .POST(BodyPublishers.ofString(body)));
+  }
+
+  private TestResponse decide(Kind kind, String one, String other) throws Exception {
+    return decide(
+        "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"],\"author\":\"ana\"}"
+            .formatted(kind.label(), one, other));
+  }
+
+  private TestResponse revoke(String id) throws Exception {
+    return GatewayFixture.send(
+        rig.request("/v1/decisions/" + id + "?author=bo", TOKENS.of(TokenRole.WRITE)).DELETE());
+  }
+
+  private JsonNode settled() throws Exception {
+    GatewayFixture.await(
+        () -> rig.waiting() == 0 && rig.files.pointer().latest().resolution().settled());
+    return rig.get("/v1/snapshots/latest").json();
+  }
+
+  private Map<String, String> assignments(Object epoch) throws Exception {
+    Map<String, String> entities = new TreeMap<>();
+    String lines = rig.get("/v1/snapshots/" + epoch + "/assignments").response().body();
+    lines.lines().map(line -> line.split("\t", 2)).forEach(pair -> entities.put(pair[0], pair[1]));
+    return entities;
+  }
+
+  /** All pages of a listing. */
+  private List<JsonNode> all(String path, String field) throws Exception {
+    List<JsonNode> items = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      JsonNode page = rig.get(path + "&cursor=" + cursor).json();
+      page.required(field).forEach(items::add);
+      cursor = page.required("next").textValue();
+    }
+    return items;
+  }
+
+  private List<Path> export(int parts) throws IOException, InterruptedException {
+    List<Path> slices = new ArrayList<>();
+    for (int part = 0; part < parts; part++) {
+      slices.add(folder.resolve("export-" + part));
+      new ExportClient(rig.client(), slices.get(part)).write("latest", part, parts);
+    }
+    return slices;
+  }
+
+  private long verify(List<Path> slices) throws IOException {
+    return new ExportVerifier(folder, 1, 1 << 20).verify(slices).score();
+  }
+
+  @Test
+  void aRandomHistoryIsListedObeyedVerifiedAndFedAsChanges() throws Exception {
+    long seed = Long.getLong("seed", new Random().nextLong());
+    System.out.println("-Dseed=" + seed);
+    Random random = new Random(seed);
+    Map<String, Boolean> stands = new HashMap<>();
+    for (int day = 1; day <= 4; day++) {
+      for (int i = 0; i < 15; i++) {
+        int one = random.nextInt(MENTIONS / 10);
+        int other = (one + 1 + random.nextInt(MENTIONS / 10 - 1)) % (MENTIONS / 10);
+        Kind kind = random.nextInt(3) == 0 ? Kind.DIFFERENT : Kind.SAME;
+        stands.put(
+            decide(kind, "m" + 10 * one, "m" + 10 * other).json().required("id").asText(), true);
+        if (random.nextInt(3) == 0) {
+          String id = List.copyOf(stands.keySet()).get(random.nextInt(stands.size()));
+          assertThat(revoke(id).status()).isEqualTo(200);
+          stands.put(id, false);
+        }
+      }
+      rig.client().requestRefit();
+      rig.resolve(mention("m" + 10 * random.nextInt(MENTIONS / 10), random.nextInt(PEOPLE), day));
+      checkListing(stands, settled());
+      assertThat(verify(export(day % 2 + 1))).isEqualTo(settled().path("score").asLong());
+    }
+    checkChanges(settled().path("epoch").asLong());
+  }
+
+  private void checkListing(Map<String, Boolean> stands, JsonNode snapshot) throws Exception {
+    Map<String, String> entities = assignments("latest");
+    Map<String, Boolean> listed = new HashMap<>();
+    for (JsonNode decision : all("/v1/decisions?limit=7", "decisions")) {
+      boolean standing = !decision.path("status").asText().equals("revoked");
+      assertThat(listed.put(decision.path("id").asText(), standing)).isNull();
+      long apart =
+          decision
+              .path("mentions")
+              .valueStream()
+              .map(id -> entities.get(id.asText()))
+              .distinct()
+              .count();
+      boolean joins =
+          decision.path("kind").asText().equals("same") && decision.path("in_force").asBoolean();
+      assertThat(!standing || apart == (joins ? 1 : 2)).as("%s", decision).isTrue();
+    }
+    assertThat(listed).isEqualTo(stands);
+    assertThat(all("/v1/decisions?limit=3&status=contradicted", "decisions"))
+        .hasSize(snapshot.required("contradicted").asInt());
+  }
+
+  /** Works each epoch's changes out from its assignment and the one before. */
+  private void checkChanges(long last) throws Exception {
+    List<String> expected = new ArrayList<>();
+    for (long epoch = 1; epoch <= last; epoch++) {
+      Map<String, String> before = assignments(epoch - 1);
+      Map<String, String> after = assignments(epoch);
+      Set<String> old = new HashSet<>(before.values());
+      for (String id : after.keySet()) {
+        String from = before.get(id);
+        if (!old.contains(after.get(id))) {
+          expected.add(epoch + " created " + after.get(id));
+        }
+        if (from != null && !from.equals(after.get(id))) {
+          String kind = after.containsValue(from) ? " split " : " merged ";
+          expected.add(epoch + kind + from + " " + after.get(id));
+        }
+      }
+    }
+    List<JsonNode> changes = all("/v1/changes?from=0&limit=9", "changes");
+    assertThat(changes)
+        .flatMap(AnalystEndpointsTest::forEachMention)
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(changes).map(change -> change.path("epoch").asLong()).isSorted();
+    assertThat(all("/v1/changes?from=1&to=" + (last - 1) + "&kind=split,merged&limit=2", "changes"))
+        .isEqualTo(
+            changes.stream()
+                .filter(
+                    change ->
+                        !change.path("into").isEmpty() && change.path("epoch").asLong() < last)
+                .toList());
+  }
+
+  private static List<String> forEachMention(JsonNode change) {
+    String head =
+        change.path("epoch")
+            + " "
+            + change.path("kind").asText()
+            + " "
+            + change.path("entity").asText();
+    List<String> lines = new ArrayList<>();
+    for (JsonNode share : change.path("into").isEmpty() ? List.of(change) : change.path("into")) {
+      String line = share.equals(change) ? head : head + " " + share.path("entity").asText();
+      IntStream.range(0, share.path("mentions").asInt()).forEach(i -> lines.add(line));
+    }
+    return lines;
+  }
+
+  @Test
+  void aRetryChangesNothingAndTheLaterRequestHoldsThoughNoEpochCameBetween() throws Exception {
+    rig.epochsHeld = true;
+    JsonNode first = decide(Kind.SAME, "m3", "m4").json();
+    String id = first.path("id").asText();
+    assertThat(decide(Kind.SAME, "m4", "m3").json().path("id").asText()).isEqualTo(id);
+    String undone = decide(Kind.DIFFERENT, "m5", "m45").json().path("id").asText();
+    revoke(undone);
+    String redone = decide(Kind.DIFFERENT, "m6", "m46").json().path("id").asText();
+    revoke(redone);
+    decide(Kind.DIFFERENT, "m6", "m46");
+    rig.epochsHeld = false;
+
+    assertThat(settled().path("decisions").asInt()).isEqualTo(2);
+    JsonNode held = rig.get("/v1/decisions/" + id).json();
+    assertThat(held.path("author").asText()).isEqualTo("ana");
+    assertThat(held.path("time")).isEqualTo(first.path("time"));
+    assertThat(rig.get("/v1/decisions/" + undone).json().at("/revoked/author").asText())
+        .isEqualTo("bo");
+    assertThat(all("/v1/decisions?mention=m46", "decisions"))
+        .map(decision -> decision.path("status").asText())
+        .containsExactly("held");
+
+    List<Path> export = export(1);
+    Path file = export.get(0).resolve("decisions-00000.ndjson");
+    List<String> lines = Files.readAllLines(file);
+    Files.write(file, lines.stream().filter(line -> !line.contains(id)).toList());
+    assertThatThrownBy(() -> verify(export)).hasMessageContaining("\"score\"");
+    Files.write(file, lines.stream().filter(line -> !line.contains(redone)).toList());
+    assertThatThrownBy(() -> verify(export)).hasMessageContaining("digest");
+  }
+
+  @Test
+  void whatCannotBeDecidedIsRefusedWithTheReasonAndNothingIsStored() throws Exception {
+    long stored = rig.stored();
+    TestResponse unknown = decide(Kind.SAME, "m1", "ghost");
+    assertThat(unknown.status()).isEqualTo(404);
+    assertThat(unknown.json().path("detail").asText()).contains("\"ghost\"");
+    assertThat(decide(Kind.SAME, "m1", "firm").status()).isEqualTo(409);
+    assertThat(decide(Kind.SAME, "m1", "m1").status()).isEqualTo(400);
+    for (String body : List.of("", "[]", "{\"kind\":\"same\"}", "{\"mentions\":[\"m1\",\"m2\"]}")) {
+      assertThat(decide(body).status()).as(body).isEqualTo(400);
+    }
+    assertThat(revoke("nonsense").status()).isEqualTo(404);
+    assertThat(revoke(new Decision(Kind.SAME, "m1", "ghost").id()).status()).isEqualTo(404);
+    assertThat(rig.get("/v1/changes?from=99").status()).isEqualTo(404);
+    rig.logBroken = true;
+    assertThat(decide(Kind.SAME, "m1", "m2").status()).isEqualTo(503);
+    assertThat(rig.stored()).isEqualTo(stored);
+  }
+
+  @Test
+  void anExplanationAddsUpToWhatTheRawMentionsGive() throws Exception {
+    decide(Kind.SAME, "m150", "m0");
+    settled();
+    Model model = Model.fromBytes(Files.readAllBytes(export(1).get(0).resolve("model")));
+    for (String id : List.of("m150", "m160", "m41")) { // Decided, sealed, and with a namesake.
+      JsonNode why = rig.get("/v1/mentions/" + id + "/explanation").json();
+      long decided = id.equals("m150") ? ConstraintFactor.WEIGHT : 0;
+      assertThat(why.path("gain").asLong())
+          .isEqualTo(sumOfTerms(why))
+          .isEqualTo(gain(id, why, model) + decided);
+      for (JsonNode other : why.path("alternatives")) {
+        assertThat(other.path("gain").asLong())
+            .isEqualTo(sumOfTerms(other))
+            .isEqualTo(gain(id, other, model));
+      }
+    }
+    JsonNode namesake = rig.get("/v1/mentions/m41/explanation").json().at("/alternatives/0");
+    assertThat(namesake.path("mention").asText()).isIn("m2", "m42", "m82");
+    assertThat(namesake.path("gain").asLong()).isNegative();
+    assertThat(rig.get("/v1/mentions/ghost/explanation").status()).isEqualTo(404);
+  }
+
+  /** What the mention gains by joining the other mentions of the entity. */
+  private long gain(String id, JsonNode fit, Model model) throws Exception {
+    Summary others = model.empty();
+    for (JsonNode mention :
+        all("/v1/entities/" + fit.path("entity").asText() + "?limit=100", "mentions")) {
+      if (!mention.path("id").asText().equals(id)) {
+        others.add(summarize(mention, model));
+      }
+    }
+    return others.gain(summarize(rig.get("/v1/mentions/" + id).json().path("mention"), model));
+  }
+
+  private static Summary summarize(JsonNode mention, Model model) {
+    byte[] line = mention.toString().getBytes(UTF_8);
+    return model.summarize(MentionJson.parse(line, 0, line.length));
+  }
+
+  private static long sumOfTerms(JsonNode fit) {
+    return fit.path("terms").valueStream().mapToLong(term -> term.path("score").asLong()).sum();
+  }
+
+  @Test
+  void reconciliationMatchesANamesakeOnlyIfAPropertyTellsWhichAndTakesOnlyTheReadTokenInAUrl()
+      throws Exception {
+    String queries =
+        """
+        {"bare":{"query":"%s"},"firm":{"query":"apex","type":["company"]},"ship":{"query":"Apex","type":"ship"},
+         "told":{"query":"%1$s","properties":[{"pid":"birth_date","v":"1942-03-14"},{"pid":"identifier","v":42886869}]}}
+        """
+            .formatted(nameOf(1));
+    String path = "/v1/reconcile?queries=" + URLEncoder.encode(queries, UTF_8) + "&token=";
+    JsonNode results =
+        GatewayFixture.send(rig.request(path + TOKENS.of(TokenRole.READ), null)).json();
+    Map<String, String> entities = assignments("latest");
+    assertThat(results.at("/bare/result").findValuesAsText("id"))
+        .contains(entities.get("m1"), entities.get("m2"));
+    assertThat(results.at("/bare/result").findValuesAsText("match")).containsOnly("false");
+    assertThat(results.at("/told/result/0/id").asText()).isEqualTo(entities.get("m2"));
+    assertThat(results.at("/told/result/0/match").asBoolean()).isTrue();
+    assertThat(results.at("/firm/result/0/id").asText()).isEqualTo(entities.get("firm"));
+    assertThat(results.required("ship").required("result")).isEmpty();
+
+    assertThat(GatewayFixture.send(rig.request(path + TOKENS.of(TokenRole.WRITE), null)).status())
+        .isEqualTo(403);
+    assertThat(GatewayFixture.send(rig.request(path + "guess", null)).status()).isEqualTo(401);
+    String other = "/v1/status?token=" + TOKENS.of(TokenRole.READ);
+    assertThat(GatewayFixture.send(rig.request(other, null)).status()).isEqualTo(401);
+  }
+}

@@ -1,0 +1,336 @@
+package coref.server.gateway;
+
+import static coref.server.client.CorefClient.encode;
+import static coref.server.gateway.GatewayFixture.TOKENS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.gateway.GatewayFixture.TestResponse;
+import coref.server.gateway.endpoints.QueryEndpoints;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.Route;
+import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QueryEndpointsTest {
+  private GatewayFixture rig;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    rig = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void anIdMayHoldAnyCharacter() throws Exception {
+    List<String> ids =
+        List.of(
+            "f-1#2",
+            "a/b",
+            "/",
+            ".",
+            "..",
+            "../x",
+            "a b",
+            "a+b",
+            "100%",
+            "%2F",
+            "?x=1&y;z",
+            "王𠮷",
+            "\"\\",
+            "x".repeat(256));
+    rig.resolve(ids.stream().map(id -> GatewayFixture.mention(id, "Ada King")).collect(joining()));
+    for (String id : ids) {
+      assertThat(rig.get("/v1/mentions/" + encode(id)).json().at("/mention/id").asText())
+          .isEqualTo(id);
+    }
+    assertThat(rig.get("/v1/mentions/a+b").json().at("/mention/id").asText()).isEqualTo("a+b");
+  }
+
+  @Test
+  void everyAnswerFromASnapshotNamesItsEpoch() throws Exception {
+    assertThat(rig.get("/v1/snapshots/latest").header("Coref-Epoch")).isEqualTo("0");
+    assertThat(rig.get("/v1/snapshots/0/assignments").response().body()).isEmpty();
+    String epoch = Long.toString(rig.resolve(GatewayFixture.mention("m", "Ada King")));
+    String entity = rig.get("/v1/mentions/m").json().path("entity").asText();
+    for (String path :
+        List.of(
+            "mentions/m",
+            "entities/" + entity,
+            "search?name=king",
+            "conflicts",
+            "snapshots/latest",
+            "snapshots/latest/assignments")) {
+      TestResponse answer = rig.get("/v1/" + path);
+      assertThat(answer.status()).as(path).isEqualTo(200);
+      assertThat(answer.header("Coref-Epoch")).as(path).isEqualTo(epoch);
+    }
+    for (String path : List.of("mentions/other", "entities/other", "snapshots/99")) {
+      assertThat(problem(rig.get("/v1/" + path), 404).header("Coref-Epoch")).isEqualTo(epoch);
+    }
+    assertThat(rig.get("/v1/snapshots/0").header("Coref-Epoch")).isEqualTo("0");
+  }
+
+  @Test
+  void aListingStaysInItsEpochUntilThatIsRetired() throws Exception {
+    long first = rig.resolve(conflicts(0, 5));
+    JsonNode page = rig.get("/v1/conflicts?limit=2").json();
+    String cursor = page.path("next").asText();
+    long second = rig.resolve(conflicts(5, 20));
+
+    List<String> listed = new ArrayList<>();
+    while (true) {
+      assertThat(page.path("epoch").asLong()).isEqualTo(first);
+      page.path("conflicts").forEach(conflict -> listed.add(conflict.path("id").asText()));
+      if (page.path("next").isNull()) {
+        break;
+      }
+      page = rig.get("/v1/conflicts?limit=2&cursor=" + page.path("next").asText()).json();
+    }
+    assertThat(listed).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
+
+    rig.files.pointer().retireBefore(second);
+    problem(rig.get("/v1/conflicts?cursor=" + cursor), 410);
+    problem(rig.get("/v1/snapshots/" + first), 410);
+    problem(rig.get("/v1/snapshots/" + first + "/assignments"), 410);
+  }
+
+  @Test
+  void anEpochThatIsStrippedToItsRecordIsStillExportedButRefusesCursors() throws Exception {
+    long old = rig.resolve(conflicts(0, 5));
+    String page =
+        "/v1/conflicts?cursor=" + rig.get("/v1/conflicts?limit=2").json().path("next").asText();
+    String assignments = "/v1/snapshots/" + old + "/assignments";
+    String before = rig.get(assignments).response().body();
+    rig.resolve(GatewayFixture.mentions(100, 50));
+    assertThat(rig.get("/v1/snapshots/latest").json().path("epoch").asLong()).isGreaterThan(old);
+    rig.readsUntilFailure.set(0);
+    problem(rig.get(page), 503);
+
+    rig.strip(old);
+    problem(rig.get(page), 410);
+    assertThat(rig.get(assignments).response().body()).hasLineCount(5).isEqualTo(before);
+  }
+
+  private static String conflicts(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            i ->
+                GatewayFixture.mention("m" + i, "Ada King")
+                    + GatewayFixture.mention("m" + i, "Alan Kay"))
+        .collect(joining());
+  }
+
+  @Test
+  void aNodeThatIsCutOffAnswersFromNoEpoch() throws Exception {
+    long epoch = rig.resolve(GatewayFixture.mention("m", "Ada King"));
+    rig.cutOff = true;
+    for (String path :
+        List.of("/v1/mentions/m", "/v1/snapshots/latest", "/v1/snapshots/" + epoch, "/readyz")) {
+      assertThat(problem(rig.get(path), 503).header("Coref-Epoch")).isNull();
+    }
+    problem(rig.post(GatewayFixture.mentions(0, 1)), 503);
+    assertThat(rig.get("/healthz").status()).isEqualTo(200);
+    rig.cutOff = false;
+    assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aQueryUnderWayIsGivenUpWhenTheNodeIsCutOff() throws Exception {
+    rig.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> answer = new FutureTask<>(() -> rig.get("/v1/mentions/m"));
+    new Thread(answer).start();
+    GatewayFixture.await(() -> rig.unansweredReads.get() > 0);
+    rig.cutOff = true;
+    problem(answer.get(), 503);
+  }
+
+  @Test
+  void aGatewayWhoseShardsCannotKeepUpRefusesWhatItCannotStartAndRecovers() throws Exception {
+    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    rig.shardsWaitFor = stall;
+    String query = "GET /v1/mentions/m HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\n\r\n";
+    List<Socket> clients = new ArrayList<>();
+    try {
+      while (clients.size() < QueryEndpoints.AT_ONCE) {
+        clients.add(rig.connect(query.formatted(GatewayFixture.TOKENS.of(TokenRole.READ))));
+      }
+      GatewayFixture.await(() -> rig.unansweredReads.get() == QueryEndpoints.AT_ONCE);
+      problem(rig.get("/v1/mentions/m"), 503);
+      assertThat(rig.get("/healthz").status()).isEqualTo(200);
+      rig.resolve(GatewayFixture.mention("n", "Jan Novak"));
+
+      stall.complete(null);
+      for (Socket client : clients) {
+        assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      }
+      assertThat(rig.get("/v1/mentions/n").status()).isEqualTo(200);
+      assertThat(rig.unansweredReads).as("reads for the refused").hasValue(QueryEndpoints.AT_ONCE);
+    } finally {
+      for (Socket client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void aGatewayThatStartsWhileCutOffSaysSoAndServesOnceItIsNot() throws Exception {
+    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    rig.cutOff = true;
+    rig.restartGateway();
+    assertThat(rig.get("/healthz").status()).isEqualTo(200);
+    assertThat(rig.get("/metrics").status()).isEqualTo(200);
+    problem(rig.get("/readyz"), 503);
+    problem(rig.get("/v1/mentions/m"), 503);
+    problem(rig.post(GatewayFixture.mention("n", "Maria Okafor")), 503);
+    rig.cutOff = false;
+    assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aRememberedReplyNeedsNoShardButNeverOutlivesItsEpochOrTheLease() throws Exception {
+    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    String search = "/v1/search?name=Maria+Okafor";
+    JsonNode first = rig.get(search).json();
+    rig.shardsWaitFor = new CompletableFuture<>();
+    assertThat(rig.get(search).json()).isEqualTo(first);
+    rig.cutOff = true;
+    problem(rig.get(search), 503);
+    rig.cutOff = false;
+    rig.shardsWaitFor.complete(null);
+    long epoch = rig.resolve(GatewayFixture.mention("n", "Maria Okafor"));
+    assertThat(rig.get(search).json().get("epoch").asLong()).isEqualTo(epoch);
+  }
+
+  @Test
+  void aStreamIsWholeOrBroken() throws Exception {
+    String path = "/v1/snapshots/" + rig.resolve(GatewayFixture.mentions(0, 100)) + "/assignments";
+    List<String> whole = rig.get(path).response().body().lines().toList();
+    assertThat(whole).hasSize(100);
+    List<String> sliced = new ArrayList<>();
+    for (int part = 0; part < 7; part++) {
+      rig.get(path + "?parts=7&part=" + part).response().body().lines().forEach(sliced::add);
+    }
+    assertThat(sliced).containsExactlyInAnyOrderElementsOf(whole);
+
+    rig.readsUntilFailure.set(0);
+    problem(rig.get(path), 503);
+    // More often than there are places for streams: each has to be given back.
+    for (int i = 0; i < 70; i++) {
+      rig.readsUntilFailure.set(GatewayFixture.SHARDS - 1);
+      assertThatIOException().isThrownBy(() -> rig.get(path));
+    }
+    assertThat(raw("GET " + path + " HTTP/1.0")).contains(" 505 ");
+  }
+
+  @Test
+  void aBadRequestIsToldWhatToMend() throws Exception {
+    assertDetail("/v1/search", "\"name\" is missing");
+    assertDetail("/v1/search?name=a&type=vessel", "expected \"person\" or \"company\"");
+    assertDetail("/v1/search?name=a&name=b", "given twice");
+    assertDetail("/v1/search?name=a&limit=ten", "expected a whole number");
+    assertDetail("/v1/entities/e1?limit=0", "expected 1 to");
+    assertDetail("/v1/entities/e1?cursor=forged", "\"cursor\"");
+    assertDetail("/v1/snapshots/-1", "expected a number");
+    assertDetail("/v1/snapshots/0/assignments?part=2&parts=2", "expected 0 to 1");
+    assertDetail("/v1/snapshots/0/assignments?parts=2", "give both");
+    assertDetail("/v1/mentions/%FF", "percent-encoded UTF-8");
+    problem(rig.get("/v1/nothing"), 404);
+    assertThat(problem(rig.get("/v1/mentions"), 405).header("Allow")).isEqualTo("POST");
+    problem(rig.get("/v1/mentions/" + "x".repeat(10_000)), 414);
+    assertThat(raw("GET /v1/mentions/100% HTTP/1.1")).contains(" 400 ", "problem+json");
+    assertThat(raw("what is this")).contains(" 400 ", "problem+json");
+  }
+
+  @Test
+  void everyRouteNeedsItsRole() throws Exception {
+    for (Route route : rig.gateway.routes()) {
+      assertThat(route.role() != null).isEqualTo(route.path().startsWith("/v1/"));
+      if (route.role() != null) {
+        problem(call(route, null), 401);
+        problem(call(route, "guess"), 401);
+        for (TokenRole role : TokenRole.values()) {
+          int status = call(route, TOKENS.of(role)).status();
+          assertThat(status).isNotEqualTo(401).isLessThan(500);
+          assertThat(status == 403).isEqualTo(role.compareTo(route.role()) < 0);
+        }
+      }
+    }
+    assertThat(rig.files.pointer().refitRequests()).isEqualTo(1);
+  }
+
+  private TestResponse call(Route route, String token) throws IOException, InterruptedException {
+    String path = route.path().replaceAll("\\{.*}", "0");
+    return GatewayFixture.send(
+        rig.request(path, token).method(route.method(), BodyPublishers.noBody()));
+  }
+
+  @Test
+  void theOpenApiFileHasEveryRouteAndNoOther() throws Exception {
+    List<String> described = new ArrayList<>();
+    rig.get("/openapi.json")
+        .json()
+        .path("paths")
+        .forEachEntry(
+            (path, methods) ->
+                methods.forEachEntry(
+                    (method, operation) ->
+                        described.add(method + " " + path.replace("latest", "{epoch}"))));
+    assertThat(described)
+        .hasSameElementsAs(
+            rig.gateway.routes().stream()
+                .map(route -> route.method().toLowerCase(Locale.ROOT) + " " + route.path())
+                .toList());
+  }
+
+  @Test
+  void metricsCountRequestsByRouteAndShowNoIds() throws Exception {
+    rig.resolve(GatewayFixture.mention("private-id", "Ada King"));
+    rig.get("/v1/mentions/private-id");
+    assertThat(rig.get("/metrics").response().body())
+        .contains("coref_request_seconds_count{route=\"/v1/mentions/{id}\",status=\"200\"} 1")
+        .contains("coref_acknowledged_mentions_total 1")
+        .doesNotContain("private-id");
+  }
+
+  private String raw(String requestLine) throws IOException {
+    String head =
+        "\r\nConnection: close\r\nHost: x\r\nAuthorization: Bearer " + TOKENS.of(TokenRole.READ);
+    try (Socket socket = rig.connect(requestLine + head + "\r\n\r\n")) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private void assertDetail(String path, String detail) throws Exception {
+    assertThat(problem(rig.get(path), 400).json().path("detail").asText()).contains(detail);
+  }
+
+  static TestResponse problem(TestResponse answer, int status) throws IOException {
+    assertThat(answer.status()).as(answer.response().uri().toString()).isEqualTo(status);
+    assertThat(answer.header("Content-Type")).isEqualTo("application/problem+json");
+    assertThat(answer.json().path("status").asInt()).isEqualTo(status);
+    assertThat(answer.json().path("detail").asText()).isNotBlank();
+    return answer;
+  }
+}

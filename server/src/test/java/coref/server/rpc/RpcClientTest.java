@@ -1,0 +1,127 @@
+package coref.server.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.config.ClusterSecret;
+import coref.server.EventLoop;
+import coref.server.rpc.RpcClient.PeerAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcClientTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final String HOST = LOOPBACK.getHostAddress();
+  private static final byte[] HELLO = "hello".getBytes(UTF_8);
+
+  @TempDir Path folder;
+  private final EventLoop loop = new EventLoop();
+  private final CompletableFuture<byte[]> slowLoad = new CompletableFuture<>();
+  private final AtomicInteger served = new AtomicInteger();
+  private ClusterSecret secret;
+  private RpcClient peers;
+  private PeerAddress peer;
+
+  @BeforeEach
+  void start() throws IOException {
+    secret = ClusterSecret.readOrCreate(folder.resolve("secret"));
+    peers = new RpcClient(loop, secret);
+    peer = listen(loop, 0);
+  }
+
+  @AfterEach
+  void stop() {
+    loop.close();
+  }
+
+  private PeerAddress listen(EventLoop on, int port) throws IOException {
+    RpcServer.RpcHandler service =
+        (call, payload) -> {
+          served.incrementAndGet();
+          return switch (call) {
+            case READ -> completedFuture(payload);
+            case LOAD -> slowLoad;
+            default -> failedFuture(new IOException("the disk is full"));
+          };
+        };
+    return new PeerAddress(
+        HOST, new RpcServer(on, secret, service).listen(new InetSocketAddress(LOOPBACK, port)));
+  }
+
+  private byte[] call(PeerAddress whom, RpcMethod call, byte[] payload) throws Exception {
+    return peers.call(whom, call, payload).get(1, MINUTES);
+  }
+
+  @Test
+  void aSlowCallHoldsUpNoOtherAndOutlastsASilentPeer() throws Exception {
+    CompletableFuture<byte[]> load = peers.call(peer, RpcMethod.LOAD, HELLO);
+    byte[] large = "large".repeat(1 << 20).getBytes(UTF_8);
+    assertThat(call(peer, RpcMethod.READ, large)).isEqualTo(large);
+    assertThatThrownBy(() -> call(peer, RpcMethod.BACKLOG, HELLO))
+        .hasMessageContaining("disk is full");
+
+    try (ServerSocket paused = new ServerSocket(0, 1, LOOPBACK)) {
+      assertThatThrownBy(
+              () -> call(new PeerAddress(HOST, paused.getLocalPort()), RpcMethod.READ, HELLO))
+          .hasMessageContaining("is silent");
+    }
+    slowLoad.complete(HELLO);
+    assertThat(load.get(1, MINUTES)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void callsFailWhenThePeerDiesAndWorkOnceItIsBack() throws Exception {
+    CompletableFuture<byte[]> load;
+    PeerAddress mortal;
+    try (EventLoop first = new EventLoop()) {
+      mortal = listen(first, 0);
+      load = peers.call(mortal, RpcMethod.LOAD, HELLO);
+      call(mortal, RpcMethod.READ, HELLO);
+    }
+    assertThatThrownBy(() -> load.get(1, MINUTES)).hasCauseInstanceOf(IOException.class);
+    try (EventLoop second = new EventLoop()) {
+      assertThat(call(listen(second, mortal.port()), RpcMethod.READ, HELLO)).isEqualTo(HELLO);
+    }
+  }
+
+  @Test
+  void aCallerWithoutTheSecretIsNotServed() throws Exception {
+    RpcClient strangers = new RpcClient(loop, ClusterSecret.readOrCreate(folder.resolve("other")));
+    assertThatThrownBy(() -> strangers.call(peer, RpcMethod.READ, HELLO).get(1, MINUTES))
+        .hasMessageContaining("hung up");
+    try (Socket socket = new Socket(LOOPBACK, peer.port())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
+  void aServerWithoutTheSecretIsToldNothing() throws Exception {
+    try (ServerSocket impostor = new ServerSocket(0, 1, LOOPBACK)) {
+      CompletableFuture<byte[]> reply =
+          peers.call(new PeerAddress(HOST, impostor.getLocalPort()), RpcMethod.READ, HELLO);
+      try (Socket socket = impostor.accept()) {
+        socket.getOutputStream().write("0".repeat(32 + 64).getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotContain("hello");
+      }
+      assertThatThrownBy(() -> reply.get(1, MINUTES)).hasCauseInstanceOf(IOException.class);
+    }
+  }
+}

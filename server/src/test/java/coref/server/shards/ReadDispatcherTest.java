@@ -1,0 +1,98 @@
+package coref.server.shards;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.server.BoundedThreadPool;
+import coref.server.BusyException;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ReadDispatcherTest {
+  private final AtomicLong millis = new AtomicLong();
+  private final BoundedThreadPool pool = new BoundedThreadPool("test", 1);
+  private final ReadDispatcher readers =
+      new ReadDispatcher(pool, () -> MILLISECONDS.toNanos(millis.get()));
+
+  @AfterEach
+  void stop() {
+    pool.close();
+  }
+
+  private boolean isReadHere(long takes) throws Exception {
+    Thread caller = Thread.currentThread();
+    var reply =
+        readers.hereIfQuick(
+            () -> {
+              millis.addAndGet(takes);
+              return new byte[Thread.currentThread() == caller ? 1 : 0];
+            });
+    return reply.get(1, MINUTES).length == 1;
+  }
+
+  @Test
+  void quickReadsNeedNoOtherThread() throws Exception {
+    for (int i = 0; i < 1000; i++) {
+      assertThat(isReadHere(1)).isTrue();
+      millis.addAndGet(3);
+    }
+  }
+
+  @Test
+  void aSlowDiskHoldsTheCallerUpForAThirdOfItsTime() throws Exception {
+    int here = 0;
+    for (int i = 0; i < 300; i++) {
+      here += isReadHere(500) ? 1 : 0;
+    }
+    assertThat(here).isEqualTo(100);
+  }
+
+  @Test
+  void aReadThatFailsHereFailsItsFuture() {
+    var reply =
+        readers.hereIfQuick(
+            () -> {
+              throw new IOException("bad");
+            });
+    assertThatThrownBy(reply::join).hasRootCauseMessage("bad");
+  }
+
+  @Test
+  void afterASlowReadOneThatWaitsForTheDiskHoldsUpNoOther() throws Exception {
+    CompletableFuture<byte[]> disk = new CompletableFuture<>();
+    try (BoundedThreadPool two = new BoundedThreadPool("two", 2)) {
+      ReadDispatcher both = new ReadDispatcher(two, () -> MILLISECONDS.toNanos(millis.get()));
+      both.hereIfQuick(() -> new byte[(int) millis.addAndGet(500)]).join();
+      var stuck = both.hereIfQuick(() -> disk.get(1, MINUTES));
+      assertThat(both.hereIfQuick(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
+      disk.complete(new byte[2]);
+      assertThat(stuck.get(1, MINUTES)).hasSize(2);
+    }
+  }
+
+  @Test
+  void aReadThatThePoolRefusesFails() throws Exception {
+    assertThat(isReadHere(500)).isTrue();
+    pool.close();
+    assertThatThrownBy(() -> isReadHere(1)).hasCauseInstanceOf(RejectedExecutionException.class);
+  }
+
+  @Test
+  void aReadThatHasWaitedTooLongIsRefusedAndTheNextIsDone() throws Exception {
+    CompletableFuture<byte[]> disk = new CompletableFuture<>();
+    var unused = pool.call(disk::get);
+    assertThat(isReadHere(60_000)).isTrue();
+    var stale = readers.hereIfQuick(() -> new byte[1]);
+    millis.addAndGet(5000);
+    var fresh = readers.hereIfQuick(() -> new byte[2]);
+    disk.complete(new byte[0]);
+    assertThatThrownBy(() -> stale.get(1, MINUTES)).hasCauseInstanceOf(BusyException.class);
+    assertThat(fresh.get(1, MINUTES)).hasSize(2);
+  }
+}

@@ -1,0 +1,101 @@
+package coref.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Durable, immutable files that any node can fetch: segments and models. */
+public interface BlobStore {
+  /** A blob, and the epoch that it was written for. */
+  record ListedBlob(long id, long epoch) {
+    /** Whether it was uploaded for a restore, and so belongs to no epoch. */
+    public boolean isStaged() {
+      return epoch >= STAGED;
+    }
+  }
+
+  /** The blob is still being written, or its writer died. It was never confirmed to anybody. */
+  final class IncompleteBlobException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public IncompleteBlobException(long id) {
+      super("Blob %d is not complete".formatted(id));
+    }
+  }
+
+  /** In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it. */
+  long STAGED = (1 << 28) - 2;
+
+  /** The same for the small blobs that describe an upload. */
+  long STAGED_NOTE = STAGED + 1;
+
+  /**
+   * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
+   * The caller may move or delete the file afterwards, and never changes it.
+   *
+   * @param epoch the epoch being built. Until that epoch is published, only its distributor can
+   *     know the blob for garbage
+   */
+  long put(Path file, long epoch) throws IOException;
+
+  /** Stores a segment, if possible on the nodes that serve its shard. */
+  default long put(Path file, long epoch, int shard) throws IOException {
+    return put(file, epoch);
+  }
+
+  /** Stores a blob that fits in memory. */
+  default long write(byte[] bytes, long epoch) throws IOException {
+    Path file = Files.createTempFile("coref-blob", null);
+    try {
+      return put(Files.write(file, bytes), epoch);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** On how many disks a blob is stored. */
+  default int copies() {
+    return 1;
+  }
+
+  /**
+   * Where this node keeps its share of the blobs, as files named by their ids, if they can be read
+   * in place. Any of them may be missing, incomplete or damaged, and none may be changed.
+   */
+  default Optional<Path> folderOnThisNode() {
+    return Optional.empty();
+  }
+
+  /** Reports that the blob's file in {@link #folderOnThisNode} is bad, so that it gets repaired. */
+  default void suspect(long id) {}
+
+  /** Writes the blob to a new file. */
+  void fetch(long id, Path file) throws IOException;
+
+  /** The whole of a blob that fits in memory. */
+  default byte[] read(long id) throws IOException {
+    Path folder = Files.createTempDirectory("coref-blob");
+    Path file = folder.resolve("blob");
+    try {
+      fetch(id, file);
+      return Files.readAllBytes(file);
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(folder);
+    }
+  }
+
+  List<ListedBlob> list() throws IOException;
+
+  /** Does nothing if the blob is gone already. */
+  void delete(long id) throws IOException;
+
+  /** The same for many. An epoch of a large cluster replaces thousands. */
+  default void deleteAll(List<Long> ids) throws IOException {
+    for (long id : ids) {
+      delete(id);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package coref.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Runs tasks on other threads as if the caller ran them: it gets their failures, and they its
+ * interrupt.
+ */
+public final class ThreadPools {
+  private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+
+  private ThreadPools() {}
+
+  /** The {@link #daemons} that are alive. */
+  public static Set<Thread> threads() {
+    return Set.copyOf(THREADS);
+  }
+
+  public static ThreadFactory daemons(String name) {
+    return task -> {
+      Thread thread = new Thread(() -> runListed(task), name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  private static void runListed(Runnable task) {
+    THREADS.add(Thread.currentThread());
+    try {
+      task.run();
+    } finally {
+      THREADS.remove(Thread.currentThread());
+    }
+  }
+
+  public static <T> List<T> runAll(ExecutorService pool, List<Callable<T>> tasks) {
+    try {
+      List<T> results = new ArrayList<>();
+      for (Future<T> result : pool.invokeAll(tasks)) {
+        results.add(result.get());
+      }
+      return results;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw new UncheckedIOException(cause);
+      }
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e.getCause());
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package coref.store.local;
+
+import coref.store.BlobStore;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Blobs as files called id-epoch.blob. They are hard links where possible, so that a segment and
+ * its serving copy take the room of one. A blob that a crash cut short was never named by a
+ * snapshot.
+ */
+final class LocalBlobStore implements BlobStore {
+  private final Path folder;
+  private final Map<Long, ListedBlob> blobs = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
+
+  LocalBlobStore(Path folder) throws IOException {
+    this.folder = folder;
+    for (String name : DurableFileOps.names(folder, "[0-9]+-[0-9]+\\.blob")) {
+      String[] parts = name.split("[-.]", -1);
+      ListedBlob blob = new ListedBlob(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+      blobs.put(blob.id(), blob);
+      reserve(blob.id());
+    }
+  }
+
+  @Override
+  public long put(Path file, long epoch) throws IOException {
+    ListedBlob blob = new ListedBlob(lastId.incrementAndGet(), epoch);
+    Path stored = fileOf(blob);
+    try {
+      linkOrCopy(file, stored);
+      DurableFileOps.sync(stored);
+      DurableFileOps.sync(folder);
+    } catch (IOException e) {
+      Files.deleteIfExists(stored);
+      throw e;
+    }
+    blobs.put(blob.id(), blob);
+    return blob.id();
+  }
+
+  @Override
+  public void fetch(long id, Path file) throws IOException {
+    ListedBlob blob = blobs.get(id);
+    if (blob == null) {
+      throw new IOException("there is no blob " + id + " in " + folder);
+    }
+    linkOrCopy(fileOf(blob), file);
+  }
+
+  @Override
+  public List<ListedBlob> list() {
+    return List.copyOf(blobs.values());
+  }
+
+  @Override
+  public void delete(long id) throws IOException {
+    ListedBlob blob = blobs.get(id);
+    if (blob != null) {
+      Files.deleteIfExists(fileOf(blob));
+      blobs.remove(id);
+    }
+  }
+
+  boolean isMissing(long id) {
+    ListedBlob blob = blobs.get(id);
+    return blob == null || Files.notExists(fileOf(blob));
+  }
+
+  /** Keeps the id of a blob whose file is lost from being given to another. */
+  void reserve(long id) {
+    lastId.accumulateAndGet(id, Math::max);
+  }
+
+  private Path fileOf(ListedBlob blob) {
+    return folder.resolve(blob.id() + "-" + blob.epoch() + ".blob");
+  }
+
+  private static void linkOrCopy(Path from, Path to) throws IOException {
+    try {
+      Files.createLink(to, from);
+    } catch (UnsupportedOperationException | FileSystemException e) {
+      Files.copy(from, to);
+    }
+  }
+}

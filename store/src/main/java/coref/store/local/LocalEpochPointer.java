@@ -1,0 +1,222 @@
+package coref.store.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleSearchProgress;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** One file for each retained snapshot. The one with the highest number is the newest. */
+final class LocalEpochPointer implements EpochPointer {
+  private final Path folder;
+  private volatile Manifest latest;
+  private volatile long oldest;
+  private volatile long refitRequests;
+  private volatile EpochAttempts attempts = EpochAttempts.NONE;
+  private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
+  private volatile long retryRequests;
+  private volatile DataLoss damage = DataLoss.NONE;
+  private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
+  private long tickets;
+
+  /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
+  LocalEpochPointer(Path folder, int shards, boolean mayBeNew) throws IOException {
+    this.folder = folder;
+    long[] epochs = DurableFileOps.numbers(folder, "manifest");
+    if (epochs.length > 0) {
+      // A process that was killed may have renamed a manifest and not synced it.
+      DurableFileOps.sync(folder);
+      latest = read(epochs[epochs.length - 1]);
+      // A crash while retiring may have left older ones, beyond a gap.
+      int first = epochs.length - 1;
+      while (first > 0 && epochs[first - 1] == epochs[first] - 1) {
+        first--;
+      }
+      oldest = epochs[first];
+    } else if (mayBeNew) {
+      latest = Manifest.empty(shards, System.currentTimeMillis());
+      DurableFileOps.replace(fileOf(0), latest.toBytes());
+    } else {
+      throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
+    }
+    refitRequests = readCounter(refitFile());
+    retryRequests = readCounter(retryFile());
+    tickets = readCounter(ticketFile());
+    if (Files.exists(attemptsFile())) {
+      attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
+    }
+    if (Files.exists(idleFile())) {
+      idleProgress = IdleSearchProgress.fromBytes(Files.readAllBytes(idleFile()));
+    }
+  }
+
+  private static long readCounter(Path file) throws IOException {
+    return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+  }
+
+  @Override
+  public Manifest latest() {
+    return latest;
+  }
+
+  @Override
+  public Optional<Manifest> latestIfKnown() {
+    return Optional.of(latest);
+  }
+
+  @Override
+  public Optional<Manifest> at(long epoch) throws IOException {
+    if (epoch < oldest || epoch > latest.epoch()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(read(epoch));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public long oldest() {
+    return oldest;
+  }
+
+  @Override
+  public synchronized void publish(Manifest next) throws IOException, DeposedException {
+    if (next.previousEpoch() != latest.epoch()) {
+      throw new DeposedException(
+          "epoch " + next.epoch() + " does not follow the newest, " + latest.epoch());
+    }
+    DurableFileOps.replace(fileOf(next.epoch()), next.toBytes());
+    if (next.epoch() > latest.epoch() + 1) {
+      oldest = next.epoch();
+    }
+    latest = next;
+  }
+
+  @Override
+  public synchronized void retireBefore(long epoch) throws IOException {
+    long first = Math.max(oldest, Math.min(epoch, latest.epoch()));
+    for (long retained : DurableFileOps.numbers(folder, "manifest")) {
+      if (retained < first) {
+        Files.delete(fileOf(retained));
+      }
+    }
+    DurableFileOps.sync(folder);
+    oldest = first;
+  }
+
+  @Override
+  public EpochAttempts attempts() {
+    return attempts;
+  }
+
+  /** It is reported even if the disk is full. It has to outlast the process, but no power cut. */
+  @Override
+  public void record(EpochAttempts next) throws IOException {
+    attempts = next;
+    Files.write(attemptsFile(), next.toBytes());
+  }
+
+  @Override
+  public IdleSearchProgress idleProgress() {
+    return idleProgress;
+  }
+
+  @Override
+  public void record(IdleSearchProgress next) throws IOException {
+    idleProgress = next;
+    Files.write(idleFile(), next.toBytes());
+  }
+
+  @Override
+  public DataLoss damage() {
+    return damage;
+  }
+
+  /** It is found again after a restart, so it is kept only in memory. */
+  @Override
+  public void record(DataLoss found) {
+    damage = found;
+  }
+
+  @Override
+  public DataLoss.SalvageConsent consent() {
+    return consent;
+  }
+
+  @Override
+  public void consent(DataLoss.SalvageConsent given) {
+    consent = given;
+  }
+
+  @Override
+  public synchronized void requestRefit() throws IOException {
+    long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
+    DurableFileOps.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
+    refitRequests = requests;
+  }
+
+  @Override
+  public long refitRequests() {
+    return refitRequests;
+  }
+
+  @Override
+  public synchronized void requestRetry() throws IOException {
+    long requests = Math.max(retryRequests, latest.resolution().quarantine().retryRequests()) + 1;
+    DurableFileOps.replace(retryFile(), (requests + "\n").getBytes(UTF_8));
+    retryRequests = requests;
+  }
+
+  @Override
+  public long retryRequests() {
+    return retryRequests;
+  }
+
+  @Override
+  public synchronized long nextTicket() throws IOException {
+    DurableFileOps.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
+    return ++tickets;
+  }
+
+  private Manifest read(long epoch) throws IOException {
+    byte[] bytes = Files.readAllBytes(fileOf(epoch));
+    try {
+      return Manifest.fromBytes(bytes);
+    } catch (IOException e) {
+      throw new IOException(fileOf(epoch) + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private Path fileOf(long epoch) {
+    return folder.resolve(epoch + ".manifest");
+  }
+
+  private Path refitFile() {
+    return folder.resolve("refit-requests");
+  }
+
+  private Path retryFile() {
+    return folder.resolve("retry-requests");
+  }
+
+  private Path idleFile() {
+    return folder.resolve("idle-search");
+  }
+
+  private Path attemptsFile() {
+    return folder.resolve("attempts");
+  }
+
+  private Path ticketFile() {
+    return folder.resolve("tickets");
+  }
+}

@@ -1,0 +1,55 @@
+package coref.store.log;
+
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One entry of the ingest log: checked mentions in their binary form, back to back. Or else one
+ * ruling, after a zero byte, with which no mention begins. The log counts it as a mention.
+ */
+public record LogEntry(int mentions, byte[] bytes) {
+  private static final int TARGET_BYTES = 256 << 10;
+
+  /** The mentions as batches, none much larger than {@value #TARGET_BYTES} bytes plus one line. */
+  public static List<LogEntry> of(Iterable<Mention> mentions) {
+    List<LogEntry> batches = new ArrayList<>();
+    ByteWriter out = new ByteWriter();
+    int count = 0;
+    for (Mention mention : mentions) {
+      mention.writeTo(out);
+      count++;
+      if (out.size() >= TARGET_BYTES) {
+        batches.add(new LogEntry(count, out.toBytes()));
+        out.clear();
+        count = 0;
+      }
+    }
+    if (count > 0) {
+      batches.add(new LogEntry(count, out.toBytes()));
+    }
+    return batches;
+  }
+
+  public static LogEntry of(DecisionEvent ruling) {
+    ByteWriter out = new ByteWriter().varint(0);
+    ruling.writeTo(out);
+    return new LogEntry(1, out.toBytes());
+  }
+
+  public void forEach(Consumer<Mention> consumer, Consumer<DecisionEvent> rulings) {
+    if (bytes.length > 0 && bytes[0] == 0) {
+      rulings.accept(
+          DecisionEvent.readFrom(new ByteReader(Arrays.copyOfRange(bytes, 1, bytes.length))));
+      return;
+    }
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      consumer.accept(Mention.readFrom(in));
+    }
+  }
+}

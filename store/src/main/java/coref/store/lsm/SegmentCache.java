@@ -1,0 +1,268 @@
+package coref.store.lsm;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.store.BlobStore;
+import coref.store.DiskReserve;
+import coref.store.segment.Layer;
+import coref.store.segment.SegmentWriter;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's segments. One whose blob is stored on this node is read in place. The others are fetched
+ * into a cache that several processes may share, and that may be lost at any time. A file stays
+ * there while some process has a view of it, and about a minute longer, unless the shard server
+ * {@linkplain #deleteReleased deletes it} or its blob arrives. Thread-safe.
+ */
+public final class SegmentCache implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
+  private static final int SWEEP_SECONDS = 10;
+
+  /** An executor opens the same files for every task, and should not check them anew each time. */
+  private static final int SWEEPS_UNTIL_CLOSED = 3;
+
+  /** Fills a new segment. */
+  public interface SegmentContents {
+    void writeTo(SegmentWriter writer) throws IOException;
+  }
+
+  private static final class CacheEntry {
+    final LocalSegment copy;
+    int views;
+    int idleSweeps;
+    boolean released;
+
+    CacheEntry(LocalSegment copy) {
+      this.copy = copy;
+    }
+  }
+
+  private final Path folder;
+  private final BlobStore blobs;
+  private final LongSupplier room;
+  private final UnusedFileSweeper sweeper;
+  private final ScheduledExecutorService timer;
+  private final Map<Path, CacheEntry> uses = new HashMap<>();
+  private final Set<Path> writing = new HashSet<>();
+
+  /** A process that has just started does not know yet which of the files it will want. */
+  private boolean everOpened;
+
+  private boolean closed;
+
+  public SegmentCache(Path folder, BlobStore blobs) throws IOException {
+    this(folder, blobs, () -> DiskReserve.room(folder));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public SegmentCache(Path folder, BlobStore blobs, LongSupplier room) throws IOException {
+    this.room = room;
+    this.folder = Files.createDirectories(folder);
+    this.blobs = blobs;
+    this.sweeper = new UnusedFileSweeper(folder);
+    this.timer =
+        Executors.newSingleThreadScheduledExecutor(
+            task -> {
+              Thread thread = new Thread(task, "segment-sweeper");
+              thread.setDaemon(true);
+              return thread;
+            });
+    timer.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
+  }
+
+  public ShardView open(Manifest manifest, int shard) throws IOException {
+    return open(manifest.segments().get(shard));
+  }
+
+  /** Opens a stack of segments, oldest first, fetching those that are missing or corrupt. */
+  public ShardView open(List<Segment> segments) throws IOException {
+    List<CacheEntry> held = acquire(segments);
+    try {
+      List<Layer> layers = new ArrayList<>();
+      for (int i = 0; i < segments.size(); i++) {
+        LocalSegment copy = held.get(i).copy;
+        copy.open();
+        layers.add(new StoredLayer(copy, segments.get(i).firstKey(), segments.get(i).lastKey()));
+      }
+      return new ShardView(layers, () -> release(held));
+    } catch (IOException | RuntimeException e) {
+      release(held);
+      throw e;
+    }
+  }
+
+  /**
+   * Writes a segment for a range of keys, and makes it durable. The file stays as this node's copy,
+   * unless the blob itself is here.
+   *
+   * @return nothing if the segment would change nothing
+   */
+  public Optional<Segment> write(
+      long epoch,
+      int shard,
+      TableFamily family,
+      long firstKey,
+      long lastKey,
+      SegmentContents contents)
+      throws IOException {
+    Path file = temporary();
+    synchronized (this) {
+      writing.add(file);
+    }
+    try {
+      int checksum;
+      try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
+        SegmentWriter writer = new SegmentWriter(out, true);
+        contents.writeTo(writer);
+        if (writer.isEmpty()) {
+          return Optional.empty();
+        }
+        checksum = writer.finish();
+      }
+      Segment segment =
+          new Segment(
+              family, blobs.put(file, epoch, shard), Files.size(file), checksum, firstKey, lastKey);
+      if (!LocalSegment.seemsHere(segment, blobs)) {
+        Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
+      }
+      return Optional.of(segment);
+    } finally {
+      synchronized (this) {
+        writing.remove(file);
+      }
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** How many more bytes this node can store. */
+  public long room() {
+    return room.getAsLong();
+  }
+
+  /** A name for a short-lived file. If its process dies, the file is swept away like any other. */
+  public Path temporary() {
+    return temporaryBeside(folder.resolve("new"));
+  }
+
+  static Path temporaryBeside(Path file) {
+    return file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
+  }
+
+  Path fileOf(Segment segment) {
+    return folder.resolve(
+        segment.blob() + "-" + Integer.toHexString(segment.checksum()) + ".segment");
+  }
+
+  private synchronized List<CacheEntry> acquire(List<Segment> segments) {
+    everOpened = true;
+    List<CacheEntry> held = new ArrayList<>();
+    for (Segment segment : segments) {
+      CacheEntry use =
+          uses.computeIfAbsent(
+              fileOf(segment), file -> new CacheEntry(new LocalSegment(segment, file, blobs)));
+      use.views++;
+      use.idleSweeps = 0;
+      use.released = false;
+      held.add(use);
+    }
+    return held;
+  }
+
+  private synchronized void release(List<CacheEntry> held) {
+    held.forEach(use -> use.views--);
+    if (closed) {
+      closeIdle(0);
+    }
+  }
+
+  /**
+   * Deletes the files that this process once opened, and has not wanted since before the last call.
+   * Only the process that keeps the node's shards open can know that nobody will want those. It
+   * takes two calls, so that a shard that is being opened again and again keeps its files.
+   */
+  public void deleteReleased() {
+    List<Path> released = new ArrayList<>();
+    synchronized (this) {
+      for (var entry : List.copyOf(uses.entrySet())) {
+        CacheEntry use = entry.getValue();
+        if (use.released) {
+          uses.remove(entry.getKey()).copy.close();
+          released.add(entry.getKey());
+        }
+        use.released = use.views == 0;
+      }
+    }
+    try {
+      for (Path file : released) {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      LOG.warn("could not delete from {}: {}", folder, e.toString());
+    }
+  }
+
+  /** A deleted file keeps its room on the disk for as long as it is open. */
+  private void closeIdle(int sweeps) {
+    uses.entrySet()
+        .removeIf(
+            entry -> {
+              CacheEntry use = entry.getValue();
+              boolean idle = use.views == 0 && (use.idleSweeps++ >= sweeps || use.copy.isDeleted());
+              if (idle) {
+                use.copy.close();
+              }
+              return idle;
+            });
+  }
+
+  void sweep() {
+    Set<Path> wanted;
+    List<LocalSegment> copies;
+    synchronized (this) {
+      if (!everOpened) {
+        return;
+      }
+      closeIdle(SWEEPS_UNTIL_CLOSED);
+      wanted = new HashSet<>(uses.keySet());
+      wanted.removeIf(file -> uses.get(file).copy.readsTheBlob());
+      wanted.addAll(writing);
+      copies = uses.values().stream().map(use -> use.copy).toList();
+    }
+    try {
+      sweeper.sweep(wanted);
+      for (LocalSegment copy : copies) {
+        copy.preferTheBlob();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("could not sweep {}: {}", folder, e.toString());
+    }
+  }
+
+  /** Views that are still open stay readable until they are closed. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    timer.shutdown();
+    closeIdle(0);
+  }
+}

@@ -1,0 +1,166 @@
+package coref.store.restore;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.BadInputException;
+import coref.store.BlobStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What has been uploaded for a restore. It is all kept in blobs, so it is as durable as a mention,
+ * and any gateway or distributor can go on where another stopped. The collector deletes it once the
+ * service is no longer empty. Thread-safe.
+ */
+public final class RestoreStaging {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreStaging.class);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** A blob that holds a submission, or else the reason why the distributor refused one. */
+  private record StagedNote(RestoreSubmission submission, String refusal) {}
+
+  /**
+   * @param slices those of one export that have arrived, in order, each once
+   * @param refusal why the last restore was given up, or null
+   */
+  public record StagingState(List<RestoreSubmission> slices, String refusal) {
+    public boolean isComplete() {
+      return refusal == null && !slices.isEmpty() && slices.size() == slices.get(0).parts();
+    }
+  }
+
+  private final BlobStore blobs;
+  private final Map<Long, StagedNote> notes = new ConcurrentHashMap<>();
+
+  public RestoreStaging(BlobStore blobs) {
+    this.blobs = blobs;
+  }
+
+  /** Checks and stores lines of this {@link StagedChunk#kind}. */
+  public StagedChunk upload(String kind, InputStream body) throws IOException {
+    return StagedChunk.store(kind, body, blobs);
+  }
+
+  /** Reads a submission as the API takes it. */
+  public static RestoreSubmission parse(byte[] json) {
+    try {
+      RestoreSubmission submission = JSON.readValue(json, RestoreSubmission.class);
+      if (submission != null) {
+        return submission;
+      }
+    } catch (IOException e) {
+      if (e.getCause() instanceof BadInputException reason) {
+        throw reason;
+      }
+    }
+    throw new BadInputException("the body is not a slice as /openapi.json describes it");
+  }
+
+  /** Stores the submission, and withdraws any earlier refusal. Repeating it does no harm. */
+  public void submit(RestoreSubmission submission) throws IOException {
+    List<Long> refusals = new ArrayList<>();
+    notes(blobs.list())
+        .forEach(
+            (id, note) -> {
+              if (note.refusal != null) {
+                refusals.add(id);
+              }
+            });
+    blobs.deleteAll(refusals);
+    write(new StagedNote(submission, null));
+  }
+
+  /** The export that is furthest along. A slice counts only while all of its chunks are there. */
+  public StagingState state() throws IOException {
+    List<BlobStore.ListedBlob> listed = blobs.list();
+    Set<Long> stored =
+        listed.stream()
+            .filter(BlobStore.ListedBlob::isStaged)
+            .map(BlobStore.ListedBlob::id)
+            .collect(toSet());
+    Map<String, Map<Integer, RestoreSubmission>> exports = new TreeMap<>();
+    for (StagedNote note : notes(listed).values()) {
+      if (note.refusal != null) {
+        return new StagingState(List.of(), note.refusal);
+      }
+      RestoreSubmission slice = note.submission;
+      if (slice.chunks().stream().map(StagedChunk::id).allMatch(stored::contains)) {
+        exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).put(slice.part(), slice);
+      }
+    }
+    return exports.values().stream()
+        .map(slices -> new StagingState(List.copyOf(slices.values()), null))
+        .max(
+            Comparator.comparing(StagingState::isComplete)
+                .thenComparing(state -> state.slices.size()))
+        .orElse(new StagingState(List.of(), null));
+  }
+
+  /** Drops all that was uploaded, and leaves the reason for the client that waits. */
+  public void refuse(String reason) throws IOException {
+    List<Long> uploaded = staged();
+    write(new StagedNote(null, reason));
+    blobs.deleteAll(uploaded);
+  }
+
+  /** Drops all that was uploaded. */
+  public void clear() throws IOException {
+    blobs.deleteAll(staged());
+  }
+
+  private List<Long> staged() throws IOException {
+    return blobs.list().stream()
+        .filter(BlobStore.ListedBlob::isStaged)
+        .map(BlobStore.ListedBlob::id)
+        .toList();
+  }
+
+  private void write(StagedNote note) throws IOException {
+    blobs.write(JSON.writeValueAsBytes(note), BlobStore.STAGED_NOTE);
+  }
+
+  /**
+   * Passes over a note that is incomplete, since its client will retry. One that cannot be read is
+   * a failure: without it, an epoch could be published that ends a restore which was confirmed.
+   */
+  private Map<Long, StagedNote> notes(List<BlobStore.ListedBlob> listed) throws IOException {
+    Map<Long, StagedNote> found = new TreeMap<>();
+    for (BlobStore.ListedBlob blob : listed) {
+      if (blob.epoch() == BlobStore.STAGED_NOTE) {
+        try {
+          StagedNote note = notes.get(blob.id());
+          found.put(
+              blob.id(),
+              note != null ? note : JSON.readValue(blobs.read(blob.id()), StagedNote.class));
+        } catch (BlobStore.IncompleteBlobException | JsonProcessingException e) {
+          LOG.debug("passing over the staged blob {}", blob.id(), e);
+        } catch (IOException e) {
+          failUnlessDeleted(blob, e);
+        }
+      }
+    }
+    notes.putAll(found);
+    notes.keySet().retainAll(found.keySet());
+    return found;
+  }
+
+  private void failUnlessDeleted(BlobStore.ListedBlob blob, IOException failure)
+      throws IOException {
+    if (blobs.list().contains(blob)) {
+      throw new IOException(
+          "An upload for a restore cannot be read. If its nodes are gone for good, run `coref restore --abort`, and restore again",
+          failure);
+    }
+  }
+}

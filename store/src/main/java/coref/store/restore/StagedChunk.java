@@ -1,0 +1,119 @@
+package coref.store.restore;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.Zstd;
+import coref.inference.schema.EntityIds;
+import coref.inference.stages.decisions.DecisionState;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.LineReader;
+import coref.store.BlobStore;
+import coref.store.export.DecisionJson;
+import coref.store.export.ExportFile;
+import coref.store.export.ExportFolder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+
+/**
+ * Some lines of an export, or its model, as a staged blob. Lines are checked on arrival and kept in
+ * binary form, so the distributor never meets a bad one.
+ *
+ * @param kind the label of an {@link ExportFile}, or {@link #MODEL}
+ * @param blob its id, as text, since JSON's numbers are not exact in every language
+ * @param checksum of the blob. An id may be given out again after a restart
+ */
+public record StagedChunk(String kind, String blob, String checksum) implements Serializable {
+  public static final String MODEL = "model";
+
+  /** About how much text a client should send in one. */
+  public static final int TARGET_BYTES = 4 << 20;
+
+  public StagedChunk {
+    if (!MODEL.equals(kind)) {
+      ExportFile.withLabel(kind);
+    }
+    if (blob == null || !blob.matches("[0-9]{1,19}") || checksum == null) {
+      throw new BadInputException("a chunk is not as its upload was answered; send it unchanged");
+    }
+  }
+
+  /** Checks and stores a body, as durably as a mention. */
+  static StagedChunk store(String kind, InputStream body, BlobStore blobs) throws IOException {
+    byte[] packed =
+        Zstd.compress(
+            MODEL.equals(kind) ? body.readAllBytes() : encode(ExportFile.withLabel(kind), body), 1);
+    return new StagedChunk(
+        kind, Long.toString(blobs.write(packed, BlobStore.STAGED)), checksumOf(packed));
+  }
+
+  private static byte[] encode(ExportFile kind, InputStream body) throws IOException {
+    ByteWriter out = new ByteWriter();
+    LineReader lines = ExportFolder.lines(body);
+    try {
+      while (lines.next()) {
+        encode(kind, lines, out);
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException("line " + lines.number() + ": " + e.getMessage());
+    }
+    return out.toBytes();
+  }
+
+  private static void encode(ExportFile kind, LineReader line, ByteWriter out) {
+    switch (kind) {
+      case MENTIONS, CONFLICTS, SUPERSEDED -> line.mention().writeTo(out);
+      case DECISIONS -> {
+        DecisionState verdict = DecisionJson.verdictIn(DecisionJson.parse(line.bytes()));
+        out.bytes(verdict.toRow());
+      }
+      case QUARANTINE -> {
+        JsonNode json = DecisionJson.parse(line.bytes());
+        out.string(json.path("id").asText()).string(json.path("error").asText());
+      }
+      case ASSIGNMENTS -> {
+        String[] columns = columns(line);
+        out.string(columns[0]).fixed64(entity(columns[1]));
+      }
+      case REDIRECTS -> {
+        String[] columns = columns(line);
+        out.fixed64(entity(columns[0])).fixed64(entity(columns[1]));
+      }
+    }
+  }
+
+  private static String[] columns(LineReader line) {
+    return ExportFolder.columns(new String(line.bytes(), StandardCharsets.UTF_8));
+  }
+
+  private static long entity(String id) {
+    long entity = EntityIds.parse(id);
+    if (entity == EntityIds.NONE) {
+      throw new BadInputException('"' + id + "\" is not an entity id that coref gave out");
+    }
+    return entity;
+  }
+
+  long id() {
+    return Long.parseUnsignedLong(blob);
+  }
+
+  /** The model's bytes, or the lines as {@link #encode} wrote them. */
+  public byte[] read(BlobStore blobs) throws IOException {
+    byte[] packed = blobs.read(id());
+    if (!checksumOf(packed).equals(checksum)) {
+      throw new IOException(
+          "the uploaded chunk "
+              + blob
+              + " is damaged; run `coref restore --abort`, and restore again");
+    }
+    return Zstd.decompress(packed, Math.toIntExact(Zstd.getFrameContentSize(packed)));
+  }
+
+  private static String checksumOf(byte[] packed) {
+    return HexFormat.of().toHexDigits(Hashes.of(packed));
+  }
+}

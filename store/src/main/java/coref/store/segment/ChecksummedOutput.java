@@ -1,0 +1,58 @@
+package coref.store.segment;
+
+import coref.model.codec.ByteWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+
+/** A buffered stream that knows its position and the checksum of all that it has passed on. */
+final class ChecksummedOutput {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final OutputStream stream;
+  private final ByteWriter buffer = new ByteWriter();
+  private final CRC32C crc = new CRC32C();
+  private long flushed;
+
+  ChecksummedOutput(OutputStream stream) {
+    this.stream = stream;
+  }
+
+  long position() {
+    return flushed + buffer.size();
+  }
+
+  /** Where to put the next few bytes. */
+  ByteWriter next() throws IOException {
+    if (buffer.size() >= BUFFER_BYTES) {
+      flush();
+    }
+    return buffer;
+  }
+
+  void write(byte[] bytes) throws IOException {
+    if (bytes.length < BUFFER_BYTES) {
+      next().raw(bytes, 0, bytes.length);
+    } else {
+      flush();
+      pass(bytes);
+    }
+  }
+
+  /** Passes everything on, and returns the checksum. */
+  int finish() throws IOException {
+    flush();
+    return (int) crc.getValue();
+  }
+
+  private void flush() throws IOException {
+    pass(buffer.toBytes());
+    buffer.clear();
+  }
+
+  private void pass(byte[] bytes) throws IOException {
+    stream.write(bytes);
+    crc.update(bytes);
+    flushed += bytes.length;
+  }
+}

@@ -1,0 +1,147 @@
+package coref.store.segment;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * A row, told as its difference from the row that it replaces. A day adds a mention to many an
+ * entity, and would otherwise write all of each again and leave as much garbage.
+ *
+ * <pre>
+ * patch = step+
+ * step  = length-before length-after (new-bytes copy)*
+ * copy  = 2 * count + 1 shift | 2 * count
+ * </pre>
+ *
+ * A copy begins where the last ended, plus the new bytes between them, plus its shift. Each step
+ * applies to the outcome of the one before, so patches are merged by joining them.
+ */
+public final class RowPatch {
+  /** A shorter copy takes as much as its bytes. */
+  private static final int SHORTEST_COPY = 4;
+
+  private static final int MOST_HASH_BITS = 20;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private RowPatch() {}
+
+  /** Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. */
+  public static byte[] between(byte[] before, byte[] after) {
+    int bits =
+        Math.min(MOST_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length | 1));
+    int[] places = new int[1 << bits];
+    for (int at = before.length - SHORTEST_COPY; at >= 0; at--) {
+      places[hash(before, at, bits)] = at;
+    }
+    ByteWriter out = new ByteWriter().varint(before.length).varint(after.length);
+    int done = 0;
+    int copiedTo = 0;
+    for (int at = 0; at + SHORTEST_COPY <= after.length; ) {
+      int inStep = copiedTo + at - done;
+      int from = inStep;
+      int count = common(before, from, after, at);
+      for (int way = 0; way < 2; way++) {
+        int other = way == 0 ? copiedTo : places[hash(after, at, bits)];
+        int otherCount = other == from ? 0 : common(before, other, after, at);
+        if (otherCount > count + 1) {
+          from = other;
+          count = otherCount;
+        }
+      }
+      if (count < SHORTEST_COPY - (from == inStep ? 1 : 0)) {
+        at++;
+        continue;
+      }
+      out.varint(at - done).raw(after, done, at - done);
+      if (from == inStep) {
+        out.varint(2L * count);
+      } else {
+        out.varint(2L * count + 1).signed(from - inStep);
+      }
+      at += count;
+      done = at;
+      copiedTo = from + count;
+    }
+    if (done < after.length) {
+      out.varint(after.length - done).raw(after, done, after.length - done).varint(0);
+    }
+    return out.toBytes();
+  }
+
+  private static int hash(byte[] bytes, int at, int bits) {
+    return ((int) WORD.get(bytes, at) * 0x9E3779B1) >>> (Integer.SIZE - bits);
+  }
+
+  private static int common(byte[] one, int from, byte[] other, int at) {
+    if (from >= one.length || one[from] != other[at]) {
+      return 0;
+    }
+    int count = Arrays.mismatch(one, from, one.length, other, at, other.length);
+    return count < 0 ? one.length - from : count;
+  }
+
+  /** One patch that does what both do. The newer may be null. */
+  public static byte[] join(byte[] older, byte[] newer) {
+    if (newer == null) {
+      return older;
+    }
+    byte[] both = Arrays.copyOf(older, older.length + newer.length);
+    System.arraycopy(newer, 0, both, older.length, newer.length);
+    return both;
+  }
+
+  /** How many steps it has. It may be null. */
+  public static int steps(byte[] patch) {
+    int steps = 0;
+    for (ByteReader in = new ByteReader(patch == null ? new byte[0] : patch);
+        in.hasMore();
+        steps++) {
+      var unusedLengthBefore = in.count();
+      for (long left = in.count(); left > 0; ) {
+        int fresh = in.count();
+        in.seek(in.position() + fresh);
+        long copy = in.varint();
+        var unusedShift = (copy & 1) == 0 ? 0 : in.signed();
+        left -= fresh + (copy >>> 1);
+      }
+    }
+    return steps;
+  }
+
+  /** The patch may be null. */
+  public static byte[] apply(byte[] row, byte[] patch) {
+    if (patch != null) {
+      for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
+        row = step(row, in, patch);
+      }
+    }
+    return row;
+  }
+
+  private static byte[] step(byte[] before, ByteReader in, byte[] patch) {
+    if (before == null || in.count() != before.length) {
+      throw new IllegalStateException("a patch does not fit the row beneath it");
+    }
+    byte[] after = new byte[in.count()];
+    for (int at = 0, from = 0; at < after.length; ) {
+      int fresh = in.count();
+      System.arraycopy(patch, in.position(), after, at, fresh);
+      in.seek(in.position() + fresh);
+      long copy = in.varint();
+      int count = (int) (copy >>> 1);
+      from += fresh + ((copy & 1) == 0 ? 0 : (int) in.signed());
+      at += fresh;
+      if (count > 0) {
+        System.arraycopy(before, from, after, at, count);
+      }
+      from += count;
+      at += count;
+    }
+    return after;
+  }
+}

@@ -1,0 +1,65 @@
+package coref.store.segment;
+
+/** The bytes of a segment, in the heap or in a file. Thread-safe. */
+public interface SegmentBytes {
+  long length();
+
+  /**
+   * Fills the start of the target. A copy cannot change between being checked and being used.
+   *
+   * @throws CorruptSegmentException if the bytes cannot be read
+   */
+  void read(long from, int count, byte[] target);
+
+  default byte[] copy(long from, int count) {
+    requireWithin(from, count);
+    byte[] copy = new byte[count];
+    read(from, count, copy);
+    return copy;
+  }
+
+  /** The bytes from offset {@code from} up to {@code end}, at the start of an array. */
+  record Window(byte[] bytes, long from, long end) {
+    static final Window NONE = new Window(new byte[0], 0, 0);
+
+    boolean holds(long start, long stop) {
+      return from <= start && stop <= end;
+    }
+  }
+
+  /** At least these bytes. It may overwrite the array of {@code unused}, an earlier window. */
+  default Window window(long from, int count, Window unused) {
+    requireWithin(from, count);
+    byte[] target = count <= unused.bytes.length ? unused.bytes : new byte[count];
+    read(from, count, target);
+    return new Window(target, from, from + count);
+  }
+
+  static SegmentBytes wrap(byte[] bytes) {
+    return new SegmentBytes() {
+      @Override
+      public long length() {
+        return bytes.length;
+      }
+
+      @Override
+      public void read(long from, int count, byte[] target) {
+        requireWithin(from, count);
+        System.arraycopy(bytes, (int) from, target, 0, count);
+      }
+
+      @Override
+      public Window window(long from, int count, Window unused) {
+        requireWithin(from, count);
+        return new Window(bytes, 0, bytes.length);
+      }
+    };
+  }
+
+  default void requireWithin(long from, int count) {
+    if (from < 0 || count < 0 || from > length() - count) {
+      throw new CorruptSegmentException(
+          count + " bytes at " + from + " are not in a file of " + length());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package coref.store.snapshot;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The ledgers that a snapshot or the next epoch needs, and of which no copy can be read. The
+ * distributor stores this beside the epoch pointer, so that every gateway can report it.
+ *
+ * @param epoch of that snapshot
+ * @param ledgers those that cannot be made again come first
+ */
+public record DataLoss(long epoch, List<LostLedger> ledgers) {
+  public static final DataLoss NONE = new DataLoss(0, List.of());
+
+  /** So that it fits in a znode. */
+  private static final int MAX_STORED = 4_000;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** What a ledger held. */
+  public enum Kind {
+    /** Acknowledged mentions and decisions that no snapshot has yet. */
+    LOG,
+    /** A segment of {@link TableFamily#RECORD}. */
+    RECORD,
+    /** A segment of another family, or a model. */
+    DERIVED;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * @param shard that of a segment, or else null
+   * @param mentions how many wait in a ledger of the log, or else null
+   * @param downNodes the nodes that may still have a copy: they are down, or their disk fails the
+   *     read. With none, it is lost
+   */
+  public record LostLedger(
+      long id, Kind kind, Integer shard, Long mentions, List<String> downNodes) {}
+
+  /**
+   * An operator's consent to go on without the ledgers of one {@link DataLoss}.
+   *
+   * @param damage its {@link #fingerprint}
+   * @param nodesAreGone whether it also covers ledgers that nodes which are down may have
+   */
+  public record SalvageConsent(long damage, boolean nodesAreGone) {
+    public static final SalvageConsent NONE = new SalvageConsent(0, false);
+
+    public boolean covers(DataLoss found) {
+      return damage == found.fingerprint() && (nodesAreGone || found.awaitedNodes().isEmpty());
+    }
+
+    public byte[] toBytes() throws IOException {
+      return JSON.writeValueAsBytes(this);
+    }
+
+    public static SalvageConsent fromBytes(byte[] bytes) throws IOException {
+      return JSON.readValue(bytes, SalvageConsent.class);
+    }
+  }
+
+  public DataLoss {
+    ledgers =
+        ledgers.stream()
+            .sorted(Comparator.comparing(LostLedger::kind).thenComparingLong(LostLedger::id))
+            .toList();
+  }
+
+  /** This, unless it is of an older snapshot than that one. */
+  public DataLoss ifCurrentAt(Manifest newest) {
+    return epoch >= newest.epoch() ? this : NONE;
+  }
+
+  /** Those that cannot be made again. Epochs wait while there are any. */
+  public List<LostLedger> irreplaceable() {
+    return ledgers.stream().filter(ledger -> ledger.kind != Kind.DERIVED).toList();
+  }
+
+  /** The nodes whose return might bring back one of the {@link #irreplaceable}. */
+  public List<String> awaitedNodes() {
+    return irreplaceable().stream()
+        .flatMap(ledger -> ledger.downNodes.stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public long count(Kind kind) {
+    return ledgers.stream().filter(ledger -> ledger.kind == kind).count();
+  }
+
+  /** Names the snapshot and its {@link #irreplaceable} ledgers, as far as they are stored. */
+  public long fingerprint() {
+    ByteWriter ids = new ByteWriter().varint(epoch);
+    irreplaceable().stream().limit(MAX_STORED).forEach(ledger -> ids.fixed64(ledger.id));
+    return Hashes.of(ids.toBytes());
+  }
+
+  /** What has happened and what to do about it, for an operator. */
+  public String advice() {
+    if (irreplaceable().isEmpty()) {
+      return "No copy can be read of %d ledgers of derived data. It is being made again."
+          .formatted(ledgers.size());
+    }
+    String what =
+        "No copy can be read of %d ledgers of the log and %d segments of the record, so epochs wait. "
+            .formatted(count(Kind.LOG), count(Kind.RECORD));
+    return awaitedNodes().isEmpty()
+        ? what + "Put a disk with them back, or run `coref salvage` to go on without them."
+        : what
+            + "Start the nodes %s, or mend their disks. If they are gone for good, run `coref salvage --nodes-are-gone`."
+                .formatted(awaitedNodes());
+  }
+
+  public byte[] toBytes() throws IOException {
+    return JSON.writeValueAsBytes(new DataLoss(epoch, ledgers.stream().limit(MAX_STORED).toList()));
+  }
+
+  public static DataLoss fromBytes(byte[] bytes) throws IOException {
+    return JSON.readValue(bytes, DataLoss.class);
+  }
+}

@@ -1,0 +1,56 @@
+package coref.store.snapshot;
+
+import coref.model.Model;
+import java.io.IOException;
+import java.io.Serializable;
+
+/**
+ * The versions of all that a snapshot stores. A build rebuilds the derived tables of any snapshot
+ * whose format is not its own, and refuses one that is newer. See docs/upgrading.md.
+ *
+ * @param record of the log, the segment files and the tables of {@link TableFamily#RECORD}. These
+ *     are never derived again, so a build has to read every older version of them
+ * @param tables of the layout and meaning of the derived tables
+ * @param model of the model's bytes, features, summaries and keys
+ * @param words a fingerprint of the normal form under which the directory files names and values
+ */
+public record FormatVersions(int record, int tables, int model, long words)
+    implements Serializable {
+  private static final int RECORD = 3;
+
+  /** Raise it whenever a derived table changes. Nothing else is needed. */
+  private static final int TABLES = 4;
+
+  /** {@code SearchTokenizerTest} keeps it true. It changes with ICU's transliterations, too. */
+  private static final long WORDS = -971426464540415720L;
+
+  public static final FormatVersions CURRENT =
+      new FormatVersions(RECORD, TABLES, Model.format(), WORDS);
+
+  /** That of the snapshots which name none. They have the history of changes in the directory. */
+  public static final FormatVersions FIRST = new FormatVersions(1, 0, 0, 0);
+
+  /** The data was written by a newer build. */
+  public static final class FormatTooNewException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public FormatTooNewException(String found, String readable) {
+      super(
+          ("the data was written by a newer version of coref (format %s; this version reads up to"
+                  + " %s). Run that version, or a later one. Nothing was changed")
+              .formatted(found, readable));
+    }
+  }
+
+  /** Fails if any part is newer than this build's. */
+  public void requireReadable() throws FormatTooNewException {
+    if (record > CURRENT.record || tables > CURRENT.tables || model > CURRENT.model) {
+      throw new FormatTooNewException(label(), CURRENT.label());
+    }
+  }
+
+  /** As operators see it. */
+  public String label() {
+    return record + "." + tables + "." + model;
+  }
+}

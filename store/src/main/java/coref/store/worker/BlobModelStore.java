@@ -1,0 +1,100 @@
+package coref.store.worker;
+
+import coref.inference.context.ModelStore;
+import coref.inference.context.RefitDiskSpace;
+import coref.model.Model;
+import coref.store.BlobStore;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
+ * that has it, and a process needs only one cache.
+ */
+public final class BlobModelStore implements ModelStore {
+  private static final long serialVersionUID = 1L;
+
+  /** The model in use, the one of a refit, and some room for older snapshots. */
+  private static final int CACHED = 4;
+
+  private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
+
+  private long epoch;
+  private transient Supplier<RefitDiskSpace> room;
+  private boolean refitAtOnce;
+
+  public BlobModelStore() {}
+
+  /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
+  public void follow(Manifest base, Supplier<RefitDiskSpace> room, boolean refitAtOnce) {
+    this.refitAtOnce = refitAtOnce;
+    this.epoch = base.epoch() + 1;
+    this.room = room;
+  }
+
+  @Override
+  public RefitDiskSpace roomForRefit() {
+    return room.get();
+  }
+
+  @Override
+  public boolean mayRefitAtOnce() {
+    return refitAtOnce;
+  }
+
+  @Override
+  public String save(Model model) {
+    Path file = TaskEnvironment.current().segments().temporary();
+    try {
+      try {
+        Files.write(file, model.toBytes());
+        return TaskEnvironment.current().storage().blobs().put(file, epoch) + ":" + model.version();
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Model load(String address) {
+    try {
+      return load(TaskEnvironment.current().storage().blobs(), address);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The model at an address that a snapshot names. Cheap when repeated. */
+  public static Model load(BlobStore blobs, String address) throws IOException {
+    synchronized (CACHE) {
+      Model model = CACHE.get(address);
+      if (model == null) {
+        model = Model.fromBytes(bytesOf(blobs, address));
+        if (CACHE.size() == CACHED) {
+          CACHE.remove(CACHE.keySet().iterator().next());
+        }
+        CACHE.put(address, model);
+      }
+      return model;
+    }
+  }
+
+  /** The model's bytes, which may be of a format that this build does not read. */
+  public static byte[] bytesOf(BlobStore blobs, String address) throws IOException {
+    byte[] bytes = blobs.read(Manifest.blobOfModel(address));
+    String version = Model.versionOf(bytes);
+    if (!address.endsWith(":" + version)) {
+      throw new IOException(
+          "model " + address + " has the version " + version + ": its blob is corrupt");
+    }
+    return bytes;
+  }
+}

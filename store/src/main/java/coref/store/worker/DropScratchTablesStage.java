@@ -1,0 +1,19 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+
+/** Ends an epoch whose writes go into no segments, and so stay beneath the next epoch's. */
+public record DropScratchTablesStage() implements Stage {
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    ((EpochShard) shard)
+        .earlierWrites().stream()
+            .flatMap(layer -> layer.tables().stream())
+            .filter(table -> table.kind() == Table.Kind.SCRATCH)
+            .forEach(shard::clear);
+  }
+}

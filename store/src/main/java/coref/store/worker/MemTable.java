@@ -1,0 +1,133 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.Table;
+import coref.store.segment.RowCursor;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * The rows and tombstones that the running stage has written to one table. Most stages go through
+ * their keys in ascending order, and then it is a plain list.
+ */
+final class MemTable {
+  private final Table table;
+  private final LongArrayList keys = new LongArrayList();
+  private final List<byte[]> rows = new ArrayList<>();
+
+  /** Each key's place in the lists, kept only once they are out of order. */
+  private Long2IntOpenHashMap places;
+
+  /** Kept only from the first scan on: most stages never scan what they write. */
+  private LongSortedSet order;
+
+  MemTable(Table table) {
+    this.table = table;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  void put(long key, byte[] row) {
+    int place = placeOf(key);
+    if (place >= 0) {
+      rows.set(place, row);
+      return;
+    }
+    if (places == null && !isPastTheEnd(key)) {
+      places = new Long2IntOpenHashMap(keys.size());
+      places.defaultReturnValue(-1);
+      for (int i = 0; i < keys.size(); i++) {
+        places.put(keys.getLong(i), i);
+      }
+    }
+    if (places != null) {
+      places.put(key, keys.size());
+    }
+    if (order != null) {
+      order.add(key);
+    }
+    keys.add(key);
+    rows.add(row);
+  }
+
+  byte[] get(long key) {
+    int place = placeOf(key);
+    return place < 0 ? null : rows.get(place);
+  }
+
+  /** Negative if it has none. */
+  private int placeOf(long key) {
+    if (places != null) {
+      return places.get(key);
+    }
+    return isPastTheEnd(key) ? -1 : Arrays.binarySearch(keys.elements(), 0, keys.size(), key);
+  }
+
+  private boolean isPastTheEnd(long key) {
+    return keys.isEmpty() || key > keys.getLong(keys.size() - 1);
+  }
+
+  RowCursor cursor(long first, long last) {
+    if (order == null) {
+      order = new LongAVLTreeSet(keys);
+    }
+    LongIterator wanted = order.iterator(Math.max(0, first) - 1);
+    return new RowCursor() {
+      private long key;
+
+      @Override
+      public boolean next() {
+        if (!wanted.hasNext()) {
+          return false;
+        }
+        key = wanted.nextLong();
+        return key <= last;
+      }
+
+      @Override
+      public long key() {
+        return key;
+      }
+
+      @Override
+      public byte[] row() {
+        return get(key);
+      }
+    };
+  }
+
+  RowCursor all() {
+    long[] sorted = keys.toLongArray();
+    long[] sources = LongStream.range(0, sorted.length).toArray();
+    if (places != null) {
+      LongArrays.radixSort(sorted, sources);
+    }
+    return new RowCursor() {
+      private int at = -1;
+
+      @Override
+      public boolean next() {
+        return ++at < sorted.length;
+      }
+
+      @Override
+      public long key() {
+        return sorted[at];
+      }
+
+      @Override
+      public byte[] row() {
+        return rows.get((int) sources[at]);
+      }
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package coref.store.worker;
+
+import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.MemoryBudget;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import java.util.Map;
+
+/**
+ * Holds every task to a number of bytes. A task stops when its {@link MemoryBudget} is spent, and
+ * the senders notice a shard that would be sent too much, before that shard fetches it. Either way
+ * {@link #run} throws {@link ShardOverflowException}.
+ */
+public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements Workers {
+  private static final String STOPPED = "tasks over their budget";
+  private static final String EXCESS = "excess for shard ";
+
+  @Override
+  public Sharding sharding() {
+    return workers.sharding();
+  }
+
+  @Override
+  public Counters run(Stage stage) {
+    Counters tally = workers.run(new MemoryBoundedStage(stage, taskBytes));
+    Counters own = new Counters();
+    for (Map.Entry<String, Long> sum : tally.sums().entrySet()) {
+      boolean excess = sum.getKey().startsWith(EXCESS);
+      if (sum.getKey().equals(STOPPED) || (excess && sum.getValue() > taskBytes / 2)) {
+        throw new ShardOverflowException(
+            "%s needs more than a task's %d bytes (%s: %d)"
+                .formatted(stage.name(), taskBytes, sum.getKey(), sum.getValue()));
+      }
+      if (!excess) {
+        own.add(sum.getKey(), sum.getValue());
+      }
+    }
+    tally.notes().forEach(own::note);
+    return own;
+  }
+
+  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange mail, Counters tally) {
+      mail.budget().limit(taskBytes);
+      try {
+        stage.run(shard, mail, tally);
+        mail.flush();
+      } catch (MemoryBudget.BudgetExceededException e) {
+        // Not thrown on, since the engine would only run the task again.
+        tally.add(STOPPED, 1);
+      }
+      mail.budget().limit(Long.MAX_VALUE);
+      // Tallying every pair of shards would be all-to-all. Together the allowances are half a task.
+      int shards = shard.sharding().shards();
+      long allowance = taskBytes / 2 / shards;
+      for (int to = 0; to < shards; to++) {
+        if (mail.bytesTo(to) > allowance) {
+          tally.add(EXCESS + to, mail.bytesTo(to) - allowance);
+        }
+      }
+    }
+
+    @Override
+    public String name() {
+      return stage.name();
+    }
+  }
+}

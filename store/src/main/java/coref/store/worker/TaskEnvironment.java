@@ -1,0 +1,33 @@
+package coref.store.worker;
+
+import coref.store.Storage;
+import coref.store.lsm.SegmentCache;
+import java.util.function.Supplier;
+
+/**
+ * What a stage finds where it runs, and cannot carry with it: the way to the log and the blobs, and
+ * the node's segment files. Whoever makes a site closes its parts.
+ */
+public record TaskEnvironment(Storage storage, SegmentCache segments) {
+  /** By thread and not by process, since one JVM may run several services. */
+  private static final ThreadLocal<TaskEnvironment> CURRENT = new ThreadLocal<>();
+
+  /** The site of the task that this thread is running. */
+  public static TaskEnvironment current() {
+    TaskEnvironment site = CURRENT.get();
+    if (site == null) {
+      throw new IllegalStateException("this thread runs no stage: run stages through ShardTask");
+    }
+    return site;
+  }
+
+  public <T> T host(Supplier<T> work) {
+    TaskEnvironment outer = CURRENT.get();
+    CURRENT.set(this);
+    try {
+      return work.get();
+    } finally {
+      CURRENT.set(outer);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Packet;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.store.ThreadPools;
+import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Runs epochs on this process's threads and segment files. */
+public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoCloseable {
+  private final TaskEnvironment site;
+  private final int threads;
+  private final ExecutorService pool;
+
+  public ThreadPoolWorkers(TaskEnvironment site, int threads) {
+    this.site = site;
+    this.threads = threads;
+    this.pool = Executors.newFixedThreadPool(threads, ThreadPools.daemons("worker"));
+  }
+
+  @Override
+  public EpochWorkers begin(Manifest base, long mentions) {
+    return new PoolEpochWorkers(base);
+  }
+
+  /**
+   * Waits a little for the running tasks, so that none writes to a folder that is being given up.
+   */
+  @Override
+  public void close() {
+    pool.shutdownNow();
+    try {
+      pool.awaitTermination(10, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class PoolEpochWorkers implements EpochWorkers {
+    private final Manifest base;
+    private final List<List<StageWrites>> writes;
+    private final List<StageReport> reports = new ArrayList<>();
+    private List<List<Packet>> mail;
+
+    PoolEpochWorkers(Manifest base) {
+      this.base = base;
+      this.writes = listPerShard();
+      this.mail = listPerShard();
+    }
+
+    @Override
+    public Sharding sharding() {
+      return base.sharding();
+    }
+
+    @Override
+    public Counters run(Stage stage) {
+      long start = System.nanoTime();
+      List<Callable<ShardTask.Result>> tasks = new ArrayList<>();
+      for (int shard = 0; shard < writes.size(); shard++) {
+        ShardTask task = new ShardTask(stage, sharding(), shard, base.segments().get(shard));
+        List<StageWrites> earlier = writes.get(shard);
+        List<Packet> received = mail.get(shard);
+        tasks.add(
+            () -> {
+              ShardTask.Result result = task.run(site, earlier, received);
+              received.clear();
+              return result;
+            });
+      }
+      List<ShardTask.Result> results = ThreadPools.runAll(pool, tasks);
+
+      mail = listPerShard();
+      Counters total = new Counters();
+      long bytesSent = 0;
+      for (int shard = 0; shard < results.size(); shard++) {
+        ShardTask.Result result = results.get(shard);
+        writes.get(shard).add(result.writes());
+        total.add(result.tally());
+        for (Packet packet : result.packets()) {
+          mail.get(packet.to()).add(packet);
+          bytesSent += packet.to() == shard ? 0 : packet.bytes().length;
+        }
+      }
+      long[] nanos = results.stream().mapToLong(ShardTask.Result::nanos).toArray();
+      int cores = Math.min(threads, nanos.length);
+      reports.add(StageReport.of(stage.name(), System.nanoTime() - start, cores, nanos, bytesSent));
+      return total;
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return List.copyOf(reports);
+    }
+
+    @Override
+    public void close() {
+      mail = listPerShard();
+    }
+
+    private <T> List<List<T>> listPerShard() {
+      return Stream.<List<T>>generate(ArrayList::new).limit(base.segments().size()).toList();
+    }
+  }
+}

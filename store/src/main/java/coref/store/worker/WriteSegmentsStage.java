@@ -1,0 +1,83 @@
+package coref.store.worker;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.ThreadPools;
+import coref.store.compaction.Compactor;
+import coref.store.lsm.SegmentCache;
+import coref.store.segment.Layer;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * An epoch's last stage: makes the shard's writes durable, compacts a little, and reports the new
+ * stack of segments. A second run stores the same bytes as other blobs, which are collected later.
+ */
+public record WriteSegmentsStage(
+    long epoch, Compactor.CompactionLimits limits, FormatVersions format) implements Stage {
+  public static final String DELTA_BYTES = "delta_bytes";
+  public static final String COMPACTED_BYTES = "compacted_bytes";
+
+  /** A blob is mostly waited for. With more at once, a busy bookie would miss its deadlines. */
+  private static final int FILES_AT_ONCE = 4;
+
+  private static final ExecutorService FAMILIES =
+      Executors.newCachedThreadPool(ThreadPools.daemons("compactor"));
+
+  /** In the distributor's format. */
+  public WriteSegmentsStage(long epoch, Compactor.CompactionLimits limits) {
+    this(epoch, limits, FormatVersions.CURRENT);
+  }
+
+  @Override
+  public void run(Shard shard, Exchange mail, Counters tally) {
+    if (!format.equals(FormatVersions.CURRENT)) {
+      throw new IllegalStateException(
+          "the distributor writes %s, and this worker %s; run one version of coref on all nodes"
+              .formatted(format, FormatVersions.CURRENT));
+    }
+    List<Segment> stack = new ArrayList<>();
+    ExecutorService writers =
+        Executors.newFixedThreadPool(FILES_AT_ONCE, ThreadPools.daemons("segment-writer"));
+    try {
+      for (Compactor.Result result :
+          ThreadPools.runAll(FAMILIES, byFamily((EpochShard) shard, writers))) {
+        tally.add(DELTA_BYTES, result.deltaBytes());
+        tally.add(COMPACTED_BYTES, result.compactedBytes());
+        stack.addAll(result.stack());
+      }
+    } finally {
+      writers.shutdownNow();
+    }
+    ByteWriter note = new ByteWriter();
+    Segment.write(stack, note);
+    tally.note(note.toBytes());
+  }
+
+  private List<Callable<Compactor.Result>> byFamily(EpochShard rows, ExecutorService writers) {
+    SegmentCache folder = TaskEnvironment.current().segments();
+    List<Layer> written = rows.takeWritten();
+    List<Callable<Compactor.Result>> tasks = new ArrayList<>();
+    for (TableFamily family : TableFamily.values()) {
+      Compactor compactor =
+          new Compactor(folder, writers, epoch, limits, family, rows.sharding(), rows.index());
+      tasks.add(() -> compactor.add(rows.segments(), rows.published(), written));
+    }
+    return tasks;
+  }
+
+  /** Every shard's new stack. */
+  public static List<List<Segment>> stacks(Counters tally) {
+    return tally.notes().stream().map(note -> Segment.read(new ByteReader(note))).toList();
+  }
+}

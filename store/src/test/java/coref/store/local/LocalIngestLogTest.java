@@ -1,0 +1,92 @@
+package coref.store.local;
+
+import static coref.store.StorageContract.batch;
+import static coref.store.StorageContract.idsBetween;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.store.log.Cut;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The log begins with one synced entry, and a group of two whose fsync a crash may have cut off.
+ */
+final class LocalIngestLogTest {
+  @TempDir Path folder;
+  private Path file;
+  private byte[] whole;
+  private int synced;
+
+  @BeforeEach
+  void write() throws IOException {
+    file = folder.resolve("0.log");
+    LogFile log = LogFile.create(file);
+    log.append(List.of(batch("a")));
+    synced = (int) log.bytes();
+    log.append(List.of(batch("b"), batch("c")));
+    whole = Files.readAllBytes(file);
+  }
+
+  private List<String> recover(byte[] bytes) throws IOException {
+    Files.write(file, bytes);
+    try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1 << 20)) {
+      return idsBetween(log, Cut.EMPTY, log.cut(Cut.EMPTY));
+    }
+  }
+
+  @Test
+  void anEndTornAtAnyByteLosesOnlyTheTornEntries() throws IOException {
+    for (int length = synced; length < whole.length; length++) {
+      assertThat(recover(Arrays.copyOf(whole, length)))
+          .isEqualTo(length < 2 * synced ? List.of("a") : List.of("a", "b"));
+    }
+    assertThat(recover(Arrays.copyOf(whole, whole.length + 4096))).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aGroupWhosePagesReachedTheDiskOutOfOrderIsATornEnd() throws IOException {
+    Arrays.fill(whole, synced, 2 * synced, (byte) 0);
+    assertThat(recover(whole)).containsExactly("a");
+  }
+
+  @Test
+  void damageAmongAcknowledgedEntriesIsNeverPassedOver() {
+    for (int at = 0; at < synced; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 4;
+      assertThatThrownBy(() -> recover(damaged)).hasMessageContaining("damaged at byte 0");
+    }
+  }
+
+  @Test
+  void fullFilesAreTrimmedOncePublishedAndAppendsGoOn() throws Exception {
+    try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1)) {
+      log.appender().append(batch("d")).get();
+      Cut published = log.cut(Cut.EMPTY);
+      log.appender().append(batch("e")).get();
+      log.appender().append(batch("f")).get();
+      log.trim(published);
+      assertThat(DurableFileOps.numbers(folder, "log")).containsExactly(2, 3);
+      assertThat(idsBetween(log, published, log.cut(published))).containsExactly("e", "f");
+    }
+  }
+
+  @Test
+  void aFailedAppendIsReportedAndTheNextOneSucceeds() throws Exception {
+    try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1 << 20)) {
+      Cut before = log.cut(Cut.EMPTY);
+      Files.createDirectory(folder.resolve("1.log"));
+      assertThatThrownBy(log.appender().append(batch("refused"))::get)
+          .hasCauseInstanceOf(IOException.class);
+      log.appender().append(batch("taken")).get();
+      assertThat(idsBetween(log, before, log.cut(before))).containsExactly("taken");
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package coref.tools.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.MentionJson;
+import coref.server.client.CorefClient;
+import coref.server.client.ErrorResponseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Checks the analysts' answers: at once for what the corpus says, and afterwards against the
+ * assignment of the snapshot that each names. One thread uses it at a time.
+ */
+final class AnswerChecker {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Claims are kept for this many of the newest epochs: older ones may be gone by the end. */
+  private static final int EPOCHS = 12;
+
+  private static final int CLAIMS_AN_EPOCH = 50_000;
+
+  /** About how much of each epoch's assignment is fetched. */
+  private static final long SLICE_MENTIONS = 400_000;
+
+  private static final int SEARCH_PAGE = 10;
+  private static final int EXACT_SCORE = 100;
+
+  /**
+   * What came back.
+   *
+   * @param epoch the one in its header
+   * @param floor the newest that any answer had named when the question was sent
+   */
+  record ReceivedAnswer(int status, long epoch, long floor, byte[] body) {}
+
+  private final CheckResults verdict;
+
+  /** By epoch and mention: the entities among which every answer so far allows it to be. */
+  private final NavigableMap<Long, Map<String, Set<String>>> claims = new TreeMap<>();
+
+  private long answers;
+  private long wrong;
+
+  AnswerChecker(CheckResults verdict) {
+    this.verdict = verdict;
+  }
+
+  /** Checks an answer, and returns the entity if it is to a look-up. */
+  Optional<String> take(BenchQuery question, ReceivedAnswer answer) {
+    answers++;
+    try {
+      require(answer.status == 200, "has status " + answer.status);
+      JsonNode body = JSON.readTree(answer.body);
+      require(body.required("epoch").asLong() == answer.epoch, "names two epochs");
+      require(answer.epoch >= answer.floor, "went back from epoch " + answer.floor);
+      switch (question.kind()) {
+        case MENTION -> {
+          return Optional.of(checkLookUp(question, answer.epoch, body));
+        }
+        case ENTITY, LARGEST_ENTITY -> checkListing(answer.epoch, body);
+        default -> checkSearch(question, answer.epoch, body.required("entities"));
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      wrong++;
+      verdict.fail(
+          "the answer to %s in epoch %d: %s"
+              .formatted(question.path(), answer.epoch, e.getMessage()));
+    }
+    return Optional.empty();
+  }
+
+  private String checkLookUp(BenchQuery question, long epoch, JsonNode body) throws IOException {
+    JsonNode sent = JSON.readTree(MentionJson.toBytes(question.about()));
+    require(body.required("mention").equals(sent), "is not the mention that was sent");
+    String entity = body.required("entity").asText();
+    claim(epoch, question.about().id(), Set.of(entity));
+    return entity;
+  }
+
+  private void checkListing(long epoch, JsonNode body) {
+    JsonNode mentions = body.required("mentions");
+    long size = body.required("size").asLong();
+    boolean fits =
+        body.required("next").isNull() ? mentions.size() == size : mentions.size() < size;
+    require(fits && !mentions.isEmpty(), "lists " + mentions.size() + " mentions of " + size);
+    Set<String> entity = Set.of(body.required("id").asText());
+    mentions.forEach(mention -> claim(epoch, mention.required("id").asText(), entity));
+  }
+
+  /** The mention's entity has to be among the results, unless namesakes fill the page. */
+  private void checkSearch(BenchQuery question, long epoch, JsonNode entities) {
+    Set<String> exact = new HashSet<>();
+    for (JsonNode entity : entities) {
+      require(
+          entity.required("type").asText().equals(question.about().type().label()),
+          "has another type");
+      if (entity.required("score").asInt() == EXACT_SCORE) {
+        require(exact.add(entity.required("id").asText()), "lists an entity twice");
+      }
+    }
+    if (exact.size() < SEARCH_PAGE) {
+      claim(epoch, question.about().id(), exact);
+    }
+  }
+
+  private void claim(long epoch, String mention, Set<String> entities) {
+    Map<String, Set<String>> known = claims.computeIfAbsent(epoch, e -> new HashMap<>());
+    Set<String> allowed = known.get(mention);
+    if (allowed != null && !entities.containsAll(allowed)) {
+      allowed = new HashSet<>(allowed);
+      allowed.retainAll(entities);
+    }
+    allowed = allowed == null ? entities : allowed;
+    require(!allowed.isEmpty(), "leaves no entity for " + mention + " that all answers agree on");
+    if (known.size() < CLAIMS_AN_EPOCH) {
+      known.put(mention, allowed);
+    }
+    if (claims.size() > EPOCHS) {
+      claims.pollFirstEntry();
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  /** Compares the claims with a slice of each epoch's assignment, which goes through the file. */
+  void conclude(CorefClient client, long mentions, Path file)
+      throws IOException, InterruptedException {
+    long parts = 1 + mentions / SLICE_MENTIONS;
+    List<String> compared = new ArrayList<>();
+    int epochs = 0;
+    for (long epoch : claims.descendingKeySet()) {
+      try {
+        client.download(
+            "/v1/snapshots/%d/assignments?part=%d&parts=%d".formatted(epoch, epoch % parts, parts),
+            file);
+      } catch (ErrorResponseException e) {
+        if (e.status() == 410) {
+          break;
+        }
+        throw e;
+      }
+      epochs++;
+      AssignmentReader.read(
+          file,
+          (mention, entity) -> {
+            if (compare(epoch, mention, entity)) {
+              compared.add(mention);
+            }
+          });
+    }
+    if (answers > 0) {
+      verdict.check(
+          wrong == 0,
+          "%,d answers were checked, and %,d mentions in them compared with %d snapshots: %,d wrong"
+              .formatted(answers, compared.size(), epochs, wrong));
+    }
+  }
+
+  /** Returns whether any answer spoke of the mention. */
+  boolean compare(long epoch, String mention, String entity) {
+    Set<String> allowed = claims.get(epoch).get(mention);
+    if (allowed != null && !allowed.contains(entity)) {
+      wrong++;
+      verdict.fail(
+          "epoch %d assigns %s to %s, but its answers said %s"
+              .formatted(epoch, mention, entity, allowed));
+    }
+    return allowed != null;
+  }
+}

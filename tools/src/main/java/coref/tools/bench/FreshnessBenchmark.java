@@ -1,0 +1,92 @@
+package coref.tools.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.server.client.CorefClient;
+import coref.server.client.ParallelTasks;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Sends mentions at a steady rate, ten requests a second, and times each request from its
+ * acknowledgement until a look-up finds its last mention.
+ */
+final class FreshnessBenchmark {
+  private static final int REQUESTS_A_SECOND = 10;
+  private static final int UNDER_WAY = 64;
+  private static final long POLL_MILLIS = 20;
+
+  private record AcknowledgedRequest(String path, long at) {}
+
+  private final CorefClient client;
+  private final MentionSequence filings;
+  private final Duration patience;
+  private final Queue<AcknowledgedRequest> waiting = new ConcurrentLinkedQueue<>();
+  private final DoubleList millis = new DoubleArrayList();
+
+  FreshnessBenchmark(CorefClient client, MentionSequence filings, Duration patience) {
+    this.client = client;
+    this.filings = filings;
+    this.patience = patience;
+  }
+
+  /** Sends {@code rate * seconds} mentions from {@code first} on. */
+  Percentiles run(long first, int rate, int seconds) throws IOException, InterruptedException {
+    int requests = Math.min(rate, REQUESTS_A_SECOND) * seconds;
+    long mentions = (long) rate * seconds;
+    long start = System.nanoTime();
+    try (ParallelTasks tasks = new ParallelTasks(UNDER_WAY)) {
+      tasks.start(() -> watch(requests));
+      for (int i = 0; i < requests; i++) {
+        long from = first + mentions * i / requests;
+        long to = first + mentions * (i + 1) / requests;
+        NANOSECONDS.sleep(start + (long) (1e9 * seconds * i / requests) - System.nanoTime());
+        tasks.start(() -> send(from, to));
+      }
+      tasks.awaitAll();
+    }
+    return Percentiles.of(millis);
+  }
+
+  private void send(long from, long to) throws IOException, InterruptedException {
+    String path = QueryMix.lookUp(filings.get(to - 1)).path();
+    client.ingest(filings.ndjson(from, to));
+    waiting.add(new AcknowledgedRequest(path, System.nanoTime()));
+  }
+
+  /** Looks for each request once when it is acknowledged, and again in each new epoch. */
+  private void watch(int requests) throws IOException, InterruptedException {
+    List<AcknowledgedRequest> missing = new ArrayList<>();
+    long epoch = -1;
+    while (millis.size() < requests) {
+      Thread.sleep(POLL_MILLIS);
+      long latest = client.latest().required("epoch").asLong();
+      if (latest != epoch) {
+        epoch = latest;
+        waiting.addAll(missing);
+        missing.clear();
+      }
+      for (AcknowledgedRequest request; (request = waiting.poll()) != null; ) {
+        if (client.find(request.path).isPresent()) {
+          millis.add((double) (System.nanoTime() - request.at) / MILLISECONDS.toNanos(1));
+        } else {
+          missing.add(request);
+        }
+      }
+      if (!missing.isEmpty() && System.nanoTime() - missing.get(0).at > patience.toNanos()) {
+        throw new IOException(
+            missing.get(0).path
+                + " was acknowledged, but is in no snapshot after "
+                + patience.toMinutes()
+                + " minutes");
+      }
+    }
+  }
+}

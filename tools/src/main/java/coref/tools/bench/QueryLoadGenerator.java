@@ -1,0 +1,198 @@
+package coref.tools.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.server.EventLoop;
+import io.vertx.core.AsyncResult;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import java.net.ConnectException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * An open-loop load: questions are due at a fixed rate, go to the gateways in turn, and are never
+ * repeated. Each is timed from when it was due, so a stall is charged to every question that it
+ * held up. Answers are checked on another thread, off the clock.
+ */
+final class QueryLoadGenerator implements AutoCloseable {
+  private static final long GIVE_UP_MILLIS = 10_000;
+  private static final int CONNECTIONS = 256;
+  private static final Duration PASSED_OVER = Duration.ofSeconds(10);
+
+  private record QueryReply(int status, String epoch, byte[] body) {}
+
+  private final ServiceUnderTest service;
+  private final QueryMix questions;
+  private final AnswerChecker audit;
+  private final int rate;
+  private final EventLoop loop = new EventLoop();
+  private final ExecutorService auditor = Executors.newSingleThreadExecutor();
+  private final HttpClient http;
+
+  // Only the loop touches these.
+  private final Map<URI, Long> downUntil = new HashMap<>();
+  private long next;
+  private long newestEpoch;
+  private MeasurementWindow shift;
+
+  /** The questions between a start and a stop. */
+  private static final class MeasurementWindow {
+    final long start = System.nanoTime();
+    final Map<BenchQuery.Kind, DoubleList> millis = new EnumMap<>(BenchQuery.Kind.class);
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
+    long timer;
+    long asked;
+    long answered;
+    boolean stopped;
+
+    void endIfAnswered() {
+      if (stopped && answered == asked) {
+        ended.complete(null);
+      }
+    }
+  }
+
+  QueryLoadGenerator(ServiceUnderTest service, QueryMix questions, AnswerChecker audit, int rate) {
+    this.service = service;
+    this.questions = questions;
+    this.audit = audit;
+    this.rate = rate;
+    this.http =
+        loop.vertx()
+            .createHttpClient(
+                new HttpClientOptions(), new PoolOptions().setHttp1MaxSize(CONNECTIONS));
+  }
+
+  void start() {
+    loop.execute(
+        () -> {
+          shift = new MeasurementWindow();
+          shift.timer = loop.vertx().setPeriodic(1, timer -> askWhatIsDue());
+        });
+  }
+
+  /** Waits for the answers under way, and returns the latencies since the start, by kind. */
+  Map<String, Percentiles> stop() {
+    MeasurementWindow done = CompletableFuture.supplyAsync(this::stopAsking, loop).join();
+    done.ended.join();
+    CompletableFuture.runAsync(() -> {}, auditor).join();
+    DoubleList all = new DoubleArrayList();
+    done.millis.values().forEach(all::addAll);
+    Map<String, Percentiles> latencies = new LinkedHashMap<>();
+    if (!all.isEmpty()) {
+      latencies.put("all", Percentiles.of(all));
+    }
+    done.millis.forEach((kind, millis) -> latencies.put(kind.label(), Percentiles.of(millis)));
+    return latencies;
+  }
+
+  private MeasurementWindow stopAsking() {
+    loop.vertx().cancelTimer(shift.timer);
+    askWhatIsDue();
+    shift.stopped = true;
+    shift.endIfAnswered();
+    return shift;
+  }
+
+  private void askWhatIsDue() {
+    long now = System.nanoTime();
+    while (rate > 0) {
+      long due = shift.start + (long) (shift.asked * 1e9 / rate);
+      if (due - now > 0) {
+        return;
+      }
+      shift.asked++;
+      ask(next++, due);
+    }
+  }
+
+  private void ask(long number, long due) {
+    BenchQuery question = questions.get(number);
+    URI gateway = gatewayFor(number, due);
+    long floor = newestEpoch;
+    RequestOptions request =
+        new RequestOptions()
+            .setAbsoluteURI(gateway.resolve("/").toString())
+            .setURI(question.path())
+            .setConnectTimeout(GIVE_UP_MILLIS)
+            .setIdleTimeout(GIVE_UP_MILLIS)
+            .putHeader("Authorization", "Bearer " + service.token());
+    http.request(request)
+        .compose(HttpClientRequest::send)
+        .compose(
+            response ->
+                response
+                    .body()
+                    .map(
+                        body ->
+                            new QueryReply(
+                                response.statusCode(),
+                                response.getHeader("Coref-Epoch"),
+                                body.getBytes())))
+        .onComplete(
+            result -> {
+              if (result.cause() instanceof ConnectException) {
+                downUntil.put(gateway, System.nanoTime() + PASSED_OVER.toNanos());
+              }
+              record(question, due, floor, result);
+            });
+  }
+
+  /** Like a load balancer, it passes over a gateway that has just refused a connection. */
+  private URI gatewayFor(long number, long now) {
+    downUntil.values().removeIf(until -> now - until > 0);
+    List<URI> urls = service.urls();
+    if (!downUntil.isEmpty() && downUntil.size() < Set.copyOf(urls).size()) {
+      urls = urls.stream().filter(url -> !downUntil.containsKey(url)).toList();
+    }
+    // The mix repeats every hundred questions, which should not tie a kind to one gateway.
+    return urls.get((int) ((number + number / 100) % urls.size()));
+  }
+
+  private void record(BenchQuery question, long due, long floor, AsyncResult<QueryReply> result) {
+    QueryReply reply = result.result();
+    boolean served = result.succeeded() && reply.status != 429 && reply.status != 503;
+    double millis = (double) (System.nanoTime() - due) / MILLISECONDS.toNanos(1);
+    shift
+        .millis
+        .computeIfAbsent(question.kind(), kind -> new DoubleArrayList())
+        .add(served && reply.status == 200 ? millis : Percentiles.ERROR);
+    if (served) {
+      long epoch =
+          reply.epoch != null && reply.epoch.matches("\\d{1,18}")
+              ? Long.parseLong(reply.epoch)
+              : -1;
+      newestEpoch = Math.max(newestEpoch, epoch);
+      auditor.execute(
+          () ->
+              audit
+                  .take(
+                      question,
+                      new AnswerChecker.ReceivedAnswer(reply.status, epoch, floor, reply.body))
+                  .ifPresent(questions::found));
+    }
+    shift.answered++;
+    shift.endIfAnswered();
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    auditor.shutdownNow();
+  }
+}

@@ -1,6 +1,0 @@
-package coref.tools.corpus;
-
-import coref.model.mentions.Mention;
-
-/** A mention, and the entity that it truly names. */
-public record Planted(Mention mention, long entity) {}

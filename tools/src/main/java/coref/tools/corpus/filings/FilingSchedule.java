@@ -1,0 +1,59 @@
+package coref.tools.corpus.filings;
+
+import coref.tools.corpus.spec.CorpusSpec;
+import coref.tools.corpus.world.SeededRandom;
+import coref.tools.corpus.world.SyntheticWorld;
+import java.util.function.Consumer;
+
+/**
+ * Lays filings over the numbered mentions. Filings differ in length, yet any mention must be found
+ * without those before it. So a day is cut into blocks, and no filing crosses the end of one.
+ */
+public final class FilingSchedule {
+  static final int BLOCK = 40;
+
+  private final FilingCalendar calendar;
+  private final PartySelector casting;
+  private final NonRegisterSources otherSources;
+  private final PlantedMergesAndSplits revisions;
+  private final SeededRandom dice;
+
+  public FilingSchedule(CorpusSpec recipe, FilingCalendar calendar) {
+    long seed = recipe.seed();
+    double hotNameShare = recipe.hotNameShare();
+    double giantShare = recipe.giantShare();
+    double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
+    SyntheticWorld world =
+        new SyntheticWorld(seed, PartySelector.circles(ordinary), recipe.profile().isVaried());
+    otherSources = new NonRegisterSources(world, recipe.profile());
+    this.calendar = calendar;
+    double cast = 1 - 1.0 / BLOCK; // Revisions take the rest.
+    casting = new PartySelector(world, calendar, hotNameShare / cast, giantShare / cast);
+    revisions = new PlantedMergesAndSplits(world, calendar);
+    dice = new SeededRandom(seed).about("schedule");
+  }
+
+  /** Gives, in order, each filing that has a mention numbered in [from, to). */
+  public void forEach(long from, long to, Consumer<Filing> consumer) {
+    for (long next = from; next < to; ) {
+      int day = calendar.dayOf(next);
+      long block = (next - calendar.start(day)) / BLOCK;
+      long start = calendar.start(day) + block * BLOCK;
+      long end = Math.min(start + BLOCK, calendar.start(day + 1));
+      long place = start + dice.about(start).below(BLOCK);
+      for (next = start; next < Math.min(end, to); ) {
+        Filing filing = next == place ? revisions.filing(day, block, next).orElse(null) : null;
+        if (filing == null) {
+          filing =
+              otherSources
+                  .recast(casting.filing(next))
+                  .cutTo((next < place ? Math.min(place, end) : end) - next);
+        }
+        next = filing.end();
+        if (next > from) {
+          consumer.accept(filing);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package coref.tools.corpus.spec;
+
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.StringReader;
+import java.util.Properties;
+
+/**
+ * All that decides a corpus. The base does not depend on the days.
+ *
+ * @param mentions in the base
+ * @param hotNameShare the share of the mentions that have {@link
+ *     coref.tools.corpus.SyntheticCorpus#HOT_NAME}
+ * @param giantShare the share of the mentions that name one company, {@link
+ *     coref.tools.corpus.SyntheticCorpus#GIANT_NAME}
+ */
+public record CorpusSpec(
+    CorpusProfile profile,
+    long seed,
+    long mentions,
+    int days,
+    long dayMentions,
+    double hotNameShare,
+    double giantShare)
+    implements Serializable {
+
+  public static final int DEFAULT_DAYS = 10;
+  private static final long MOST_MENTIONS = 20_000_000_000L;
+  private static final int MOST_DAYS = 1000;
+
+  public CorpusSpec {
+    check(
+        mentions >= 1 && mentions <= MOST_MENTIONS, "mentions", mentions, "1 to " + MOST_MENTIONS);
+    check(days >= 0 && days <= MOST_DAYS, "days", days, "0 to " + MOST_DAYS);
+    check(
+        dayMentions >= 1 && dayMentions <= MOST_MENTIONS,
+        "day-mentions",
+        dayMentions,
+        "1 to " + MOST_MENTIONS);
+    check(hotNameShare >= 0 && hotNameShare <= 0.9, "hot-name-share", hotNameShare, "0 to 0.9");
+    check(
+        giantShare >= 0 && giantShare + hotNameShare <= 0.9,
+        "giant-share",
+        giantShare,
+        "0 to 0.9, less the hot name's share");
+  }
+
+  private static void check(boolean holds, String option, Object value, String expected) {
+    if (!holds) {
+      throw new BadInputException("--" + option + " is " + value + "; expected " + expected);
+    }
+  }
+
+  /** Ten days of 3% each, and the profile's own skew. */
+  public static CorpusSpec of(CorpusProfile profile, long seed, long mentions) {
+    long day = Math.max(1, Math.round((double) mentions * 0.03));
+    return new CorpusSpec(
+        profile, seed, mentions, DEFAULT_DAYS, day, profile.skew(), profile.skew());
+  }
+
+  public CorpusSpec withDays(int days, long dayMentions) {
+    return new CorpusSpec(profile, seed, mentions, days, dayMentions, hotNameShare, giantShare);
+  }
+
+  public CorpusSpec withSkew(double hotNameShare, double giantShare) {
+    return new CorpusSpec(profile, seed, mentions, days, dayMentions, hotNameShare, giantShare);
+  }
+
+  public String toText() {
+    return String.join(
+        "\n",
+        "profile=" + profile,
+        "seed=" + seed,
+        "mentions=" + mentions,
+        "days=" + days,
+        "day-mentions=" + dayMentions,
+        "hot-name-share=" + hotNameShare,
+        "giant-share=" + giantShare + "\n");
+  }
+
+  public static CorpusSpec fromText(String text) throws IOException {
+    Properties values = new Properties();
+    values.load(new StringReader(text));
+    return new CorpusSpec(
+        CorpusProfile.valueOf(values.getProperty("profile", "")),
+        Long.parseLong(values.getProperty("seed", "")),
+        Long.parseLong(values.getProperty("mentions", "")),
+        Integer.parseInt(values.getProperty("days", "")),
+        Long.parseLong(values.getProperty("day-mentions", "")),
+        Double.parseDouble(values.getProperty("hot-name-share", "")),
+        Double.parseDouble(values.getProperty("giant-share", "")));
+  }
+}
